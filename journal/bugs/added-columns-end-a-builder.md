@@ -3,6 +3,8 @@
 Names: rights-4
 State: fixed
 
+Adding a column no longer rewrites any edit, since columns have ids. See [column ids](../column-ids.md).
+
 ## Who found it
 
 Independent testers, which are models. A model fixed it.

@@ -3,6 +3,8 @@
 Names: feeds-1
 State: fixed
 
+`Widening` has since gone, since columns have ids. See [column ids](../column-ids.md).
+
 ## Who found it
 
 Independent testers, which are models. A model fixed it.

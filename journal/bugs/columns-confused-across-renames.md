@@ -3,6 +3,8 @@
 Names: feeds-2, feeds-5, rules-after-64-renames
 State: fixed
 
+Columns have since been given ids, which this page rejected. See [column ids](../column-ids.md).
+
 ## Who found it
 
 Independent testers, and for the last a reader of the code. They are models, and a model fixed it.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Renames are now followed by the columns' ids. See [column ids](../column-ids.md).
+
 A model found and fixed this before release 0.4.0.
 
 **What happened.** A put with `undelete=true` is spared the rules if it brings back exactly the deleted row. After a rename, the true row was refused with `rule_violation`.

@@ -375,6 +375,25 @@ export function everyday() {
     await page.getByRole("row", { name: /^2 / }).waitFor();
   });
 
+  it("renames and removes a column, and brings that back with its cells", async () => {
+    await openTable();
+    await tab("Settings");
+    assert.equal(await button("Remove host").count(), 0);
+    await button("Rename tier").click();
+    await page.getByRole("dialog").getByLabel("New name").fill("<i>level");
+    await button("Rename it").click();
+    await button("Remove team").click();
+    await button("Remove it").click();
+    await button("Remove team").waitFor({ state: "detached" });
+    assert.equal((await storedRows())[0], "web-1,gold");
+    await tab("History");
+    await page.getByRole("row", { name: /renamed tier to <i>level/ }).waitFor();
+    await button("Undo version 3").click();
+    await button("Undo it").click();
+    await see("Undone, as version 4");
+    assert.equal((await storedRows())[0], "web-1,core,gold");
+  });
+
   it("reads a feed with comments, padding and no header, and shows the new table's key and columns", async () => {
     await visit("#/", writeToken);
     await button("New table").waitFor();

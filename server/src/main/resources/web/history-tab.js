@@ -1,6 +1,7 @@
 // The History tab: commits, newest first, with what each changed and the ways back.
 
 import { hasCode, read } from "./api.js";
+import { columnChangeText, undoColumnChange } from "./column-changes.js";
 import { inspect } from "./commit-report.js";
 import { actions, badge, button, element, emptyState, pager, plainTable, tableRow, whenLoaded } from "./dom.js";
 import { offerExport } from "./export.js";
@@ -34,7 +35,7 @@ const ACTIONS = {
   create: ["created", "good"],
   edit: ["edit", "plain"],
   expiry: ["expired", "plain"],
-  columns: ["columns added", "info"],
+  columns: ["columns", "info"],
   replace: ["upload", "info"],
   as_edits: ["upload as edits", "info"],
   merge: ["merge", "info"],
@@ -80,7 +81,11 @@ export function historyTab(table) {
           mayWrite() &&
           version < newest &&
           action("Restore", () => reloadAfter(restoreVersion(table, version, newest))),
-        mayEdit() && upload && isUndoable && action("Undo", () => reloadAfter(undoUpload(table, upload))),
+        upload &&
+          isUndoable &&
+          (kind === "columns"
+            ? mayWrite() && action("Undo", () => reloadAfter(undoColumnChange(table, commit)))
+            : mayEdit() && action("Undo", () => reloadAfter(undoUpload(table, upload)))),
       ),
     );
   };
@@ -144,7 +149,8 @@ async function readHistory(table, cursor, earlier) {
     commits: await Promise.all(commits.map((commit) => described(table, commit))),
     next_cursor,
     newest: earlier?.newest ?? commits[0].version,
-    lastWhole: earlier?.lastWhole || (commits.find(({ kind }) => kind !== "edit" && kind !== "expiry")?.version ?? 0),
+    lastWhole:
+      earlier?.lastWhole || (commits.find(({ kind }) => !["edit", "expiry", "columns"].includes(kind))?.version ?? 0),
   };
 }
 
@@ -169,8 +175,8 @@ async function described(table, commit) {
  * @param {string} keys those that it edited, if they are few
  */
 async function summaryOf(table, commit, keys) {
-  const { kind, action, inserts, deletes, rows, restored_version: restored, added_columns: added } = commit;
-  if (added) return brief(added.join(", "));
+  const { kind, action, inserts, deletes, rows, restored_version: restored } = commit;
+  if (kind === "columns") return brief(columnChangeText(commit));
   if (kind === "replace") {
     const changes = fileChangesText(commit);
     return `${action === "merge" ? "The merged file has" : "A file of"} ${count(rows, "row")}${changes ? `: ${changes}` : ""}`;

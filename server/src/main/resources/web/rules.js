@@ -1,7 +1,7 @@
 // What new cells of each column must be like: the list on the Settings tab, and the dialog that changes one column's.
 
-import { addColumn } from "./add-column.js";
 import { hasCode, write } from "./api.js";
+import { addColumn, removeColumn, renameColumn } from "./column-changes.js";
 import { confirm } from "./dialogs.js";
 import { actions, aside, button, element, paragraph, plainTable, tableRow } from "./dom.js";
 import { checkbox, choice, field, input, select } from "./forms.js";
@@ -58,6 +58,9 @@ export function rulesCard(table, description) {
           class: "quiet",
           "aria-label": `Change the rule for ${column}`,
         }),
+        button("Rename", () => renameColumn(table, column), { class: "quiet", "aria-label": `Rename ${column}` }),
+        ![description.key].flat().includes(column) &&
+          button("Remove", () => removeColumn(table, column), { class: "quiet", "aria-label": `Remove ${column}` }),
       ),
     );
   return element(

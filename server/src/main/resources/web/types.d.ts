@@ -109,6 +109,8 @@ interface Commit extends FileChanges, Authored {
   action: Commit["kind"] | "as_edits" | "merge" | "undo";
   restored_version?: number;
   added_columns?: string[];
+  removed_columns?: string[];
+  renamed_columns?: Record<string, string>;
   token: string;
   token_names: string[];
   inserts: number;

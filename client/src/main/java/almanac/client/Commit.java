@@ -1,12 +1,18 @@
 package almanac.client;
 
 import java.util.List;
+import java.util.Optional;
 
 /** A saved write. */
 public record Commit(JsonTree json) implements Reply {
     /** The version that holds the write, and the token for lookups that must see it. */
     public long version() {
         return json.required("version").asLong();
+    }
+
+    /** After a change of columns, a restore or an undo, the id by which it can be undone. */
+    public Optional<String> upload() {
+        return json.path("upload").stringValueOpt();
     }
 
     /**

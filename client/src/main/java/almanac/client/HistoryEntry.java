@@ -1,6 +1,7 @@
 package almanac.client;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** One commit in a table's history. Counts that don't apply to its kind are 0. */
@@ -29,6 +30,15 @@ public record HistoryEntry(JsonTree json) implements Authored {
 
     public List<String> addedColumns() {
         return Json.list(json.path("added_columns"), JsonTree::asString);
+    }
+
+    public List<String> removedColumns() {
+        return Json.list(json.path("removed_columns"), JsonTree::asString);
+    }
+
+    /** From each old name to the new one. */
+    public Map<String, String> renamedColumns() {
+        return Json.row(json.path("renamed_columns")).orElse(Map.of());
     }
 
     public String tokenId() {

@@ -125,15 +125,26 @@ public final class Table {
         return transport.json(options.applyTo(Call.write("PATCH", path).json(settings)), "copies");
     }
 
-    /** Adds columns whose cells are empty. It takes about as long as an upload of the table. Files that are sent later must have them. */
+    /** Adds columns whose cells are empty. Files that are sent later must have them. */
     public Commit addColumns(List<String> columns) {
         return addColumns(columns, WriteOptions.DEFAULT);
     }
 
     public Commit addColumns(List<String> columns, WriteOptions options) {
+        return changeColumns(new ColumnChange(columns, List.of(), Map.of()), options);
+    }
+
+    /**
+     * Adds, removes and renames columns in one commit, which rewrites no row. Files that are sent later must have the new columns. Until the
+     * next new file, {@link Upload#undo} of its {@link Commit#upload} takes it back, with the cells of removed columns.
+     */
+    public Commit changeColumns(ColumnChange change) {
+        return changeColumns(change, WriteOptions.DEFAULT);
+    }
+
+    public Commit changeColumns(ColumnChange change, WriteOptions options) {
         return commit(options.applyTo(Call.write("POST", path + "/columns")
-                .json(Map.of("add", columns))
-                .lengthy()));
+                .json(Map.of("add", change.added(), "remove", change.removed(), "rename", change.renamed()))));
     }
 
     /**

@@ -327,7 +327,8 @@ public final class Tables {
     private Census.Digest digestInStore(TableName name, long version) {
         try (History.Pinned pinned = history.pin(name, version)) {
             Census.Digest digest = new Census.Digest(pinned.table().hash());
-            try (TableScan scan = TableScan.of(node, local, pinned.table())) {
+            Table table = pinned.table();
+            try (TableScan scan = TableScan.ofStored(node, local, table.columns(), table.hash(), table.stack())) {
                 scan.forEach(2, digest::add, _ -> {});
             }
             return digest;

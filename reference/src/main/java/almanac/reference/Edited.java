@@ -1,5 +1,7 @@
 package almanac.reference;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -7,6 +9,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,14 +76,33 @@ public record Edited(
     }
 
     public boolean clashes() {
-        return places.values().stream().anyMatch(Place::clashes);
+        return columnsAndRow().anyMatch(name -> requireNonNull(places.get(name)).clashes());
     }
 
-    /** The columns whose cells are held. */
+    /** The columns that the table shows, and whose cells are held. */
     public Set<String> columns() {
-        Set<String> columns = new TreeSet<>(places.keySet());
-        columns.remove(Place.ROW);
-        return columns;
+        return columnsAndRow().filter(name -> !name.equals(Place.ROW)).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Whether it is among the table's held edits. An edit of a removed column is only while it keeps a row that the file lacks. */
+    public boolean isListed(@Nullable Map<String, String> fileRow) {
+        return columnsAndRow().findAny().isPresent() || (isHeld() && fileRow == null);
+    }
+
+    public Edited withoutRemovedColumns() {
+        Map<String, Place> held = new TreeMap<>(places);
+        held.keySet().removeIf(Place::isRemoved);
+        Map<String, Place> asMet = new TreeMap<>(met);
+        asMet.keySet().removeIf(Place::isRemoved);
+        return new Edited(row, held, asMet, deletion, editedAt, replacedAt);
+    }
+
+    public Edited withRow(@Nullable Map<String, String> other) {
+        return new Edited(other, places, met, deletion, editedAt, replacedAt);
+    }
+
+    private Stream<String> columnsAndRow() {
+        return places.keySet().stream().filter(name -> !Place.isRemoved(name));
     }
 
     /** @param names the new name of each column that gets one */

@@ -33,6 +33,7 @@ final class KeyMeeting {
     private final @Nullable Map<String, String> fileRow;
     private final Map<String, Place> earlier = new TreeMap<>();
     private final Map<String, Place> later = new TreeMap<>();
+    private final Map<String, Place> inRemovedColumns = new TreeMap<>();
     private final Map<String, Place> settled = new TreeMap<>();
     private final Map<String, Place> held = new TreeMap<>();
 
@@ -54,6 +55,10 @@ final class KeyMeeting {
     }
 
     private void sort(String name, Place place) {
+        if (Place.isRemoved(name)) {
+            inRemovedColumns.put(name, place);
+            return;
+        }
         boolean isLater = place.version() > incoming.base();
         if (name.equals(Place.ROW) || incoming.columns().contains(name)) {
             (isLater ? later : earlier).put(name, place.succeeding(before.met().get(name)));
@@ -111,6 +116,10 @@ final class KeyMeeting {
         later.forEach((name, place) -> held.put(name, place.outrun(inFile(name), upload)));
         if (before.isDeletion() && fileRow != null) {
             deletion = deletion.metByKey(later.isEmpty());
+        }
+        // They last as long as their row, but don't keep it from going.
+        if (fileRow != null || !held.isEmpty()) {
+            held.putAll(inRemovedColumns);
         }
         Edited after =
                 before.over(held.isEmpty() ? fileRow : orWhole(fileRow), incoming.columns(), held, held, deletion);

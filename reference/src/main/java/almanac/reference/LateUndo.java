@@ -21,12 +21,17 @@ public final class LateUndo {
      * A merge or a repeat.
      *
      * @param named by a merge. Null for a repeat
+     * @param renames the names that its columns have once the undo is committed
      */
-    public record Later(@Nullable Predicate<String> named, Map<String, Edited> before, Meeting meeting) {}
+    public record Later(
+            @Nullable Predicate<String> named,
+            Map<String, Edited> before,
+            Meeting meeting,
+            Map<String, String> renames) {}
 
     private final long undone;
     private final List<Later> uploads;
-    private final Map<String, String> renames;
+
     private final Predicate<String> isMerged;
     private final Map<String, Edited> present;
     private final Map<String, Edited> returning;
@@ -38,17 +43,11 @@ public final class LateUndo {
      * @param undone the upload's version
      * @param earlier the edits just before it
      * @param now the edits as they are. Both have their columns under the names that come back
-     * @param renames those names, for the columns of the later uploads
      */
-    public LateUndo(
-            long undone,
-            Map<String, Edited> earlier,
-            List<Later> uploads,
-            Map<String, Edited> now,
-            Map<String, String> renames) {
+    public LateUndo(long undone, Map<String, Edited> earlier, List<Later> uploads, Map<String, Edited> now) {
         this.undone = undone;
         this.uploads = uploads;
-        this.renames = renames;
+
         isMerged = key -> uploads.stream()
                 .anyMatch(upload -> upload.named() != null && upload.named().test(key));
         present = new TreeMap<>(now);
@@ -58,7 +57,7 @@ public final class LateUndo {
                     .forEach((key, held) -> held.places().forEach((name, place) -> {
                         Edited after = upload.meeting().edits().getOrDefault(key, Edited.not(null));
                         if (!after.places().containsKey(name)) {
-                            ended(key, renames.getOrDefault(name, name), place);
+                            ended(key, upload.renames().getOrDefault(name, name), place);
                         }
                     }));
         }
@@ -100,7 +99,7 @@ public final class LateUndo {
         Map<String, Edited> edits = returning;
         for (Later upload : uploads) {
             Incoming sent = upload.meeting().incoming();
-            Incoming.Rows rows = key -> inColumns(sent.file().row(key), columns);
+            Incoming.Rows rows = key -> inColumns(sent.file().row(key), upload.renames(), columns);
             if (upload.named() != null) {
                 edits = new Meeting(edits, new Incoming(columns, rows, sent.base(), sent.way()), upload.named())
                         .edits();
@@ -109,7 +108,8 @@ public final class LateUndo {
         return edits;
     }
 
-    private @Nullable Map<String, String> inColumns(@Nullable Map<String, String> merged, Collection<String> columns) {
+    private static @Nullable Map<String, String> inColumns(
+            @Nullable Map<String, String> merged, Map<String, String> renames, Collection<String> columns) {
         Map<String, String> row = Edited.not(merged).renamed(renames).row();
         return row == null
                 ? null

@@ -29,6 +29,13 @@ public record Place(
     /** Names the place of the row itself. No column has this name. */
     public static final String ROW = "";
 
+    /** Begins the name of a place in a removed column. No file meets it, and an undo may give it a name again. */
+    public static final String REMOVED = "\0";
+
+    public static boolean isRemoved(String name) {
+        return name.startsWith(REMOVED);
+    }
+
     static Place written(@Nullable String value, long version, @Nullable String inFile) {
         return new Place(value, version, inFile, inFile, null, false, Set.of(), new HashSet<>());
     }

@@ -5,40 +5,46 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
-/** Which column each name stands for at each version. A removed column rests under its name, and one that comes under that name is the same. */
+/** Which column each name stands for at each version. One that is added under an old name is another. */
 final class ColumnIds {
     /** A name without an entry is its own id. */
     private final NavigableMap<Long, Map<String, String>> ids = new TreeMap<>(Map.of(0L, Map.of()));
 
-    /** The new name of each present column that had another at the source, whose columns are {@code then}. */
+    /** For each present column whose name is not its own at the source, that name, or one that no file has. */
     Map<String, String> backTo(long source, List<String> then, long version, List<String> present) {
         Map<String, String> back = new HashMap<>();
         for (String name : present) {
-            then.stream()
-                    .filter(old -> !old.equals(name) && idOf(source, old).equals(idOf(version, name)))
-                    .forEach(old -> back.put(name, old));
+            back.put(
+                    name,
+                    nameAt(source, then, idOf(version, name)).orElse(then.contains(name) ? name + " (going)" : name));
         }
+        back.entrySet().removeIf(names -> names.getKey().equals(names.getValue()));
         return back;
     }
 
-    void rename(long version, Map<String, String> names) {
-        Map<String, String> next = new HashMap<>(at(version - 1));
-        names.keySet().forEach(from -> next.put(from, from + "@" + version));
-        names.forEach((from, to) -> next.put(to, idOf(version - 1, from)));
+    /** The name among a version's columns of the one that had that name at an earlier version. */
+    Optional<String> follow(String name, long earlier, long version, List<String> present) {
+        return nameAt(version, present, idOf(earlier, name));
+    }
+
+    /** @param present empty if the file makes the table */
+    void replace(long version, List<String> present, Map<String, String> renames, List<String> columns) {
+        Map<String, String> next = new HashMap<>();
+        columns.forEach(name -> next.put(name, present.isEmpty() ? name : name + "@" + version));
+        present.forEach(name -> next.replace(renames.getOrDefault(name, name), idOf(version - 1, name)));
         ids.put(version, next);
     }
 
-    /** After the renames of a restore or an undo. The source's columns that the table lacks come back, wherever they rest. */
-    void bringBack(long version, long source, List<String> lacking) {
-        Map<String, String> next = new HashMap<>(at(version));
-        for (String name : lacking) {
-            String id = idOf(source, name);
-            next.replaceAll((other, its) -> its.equals(id) ? other + "@" + version : its);
-            next.put(name, id);
-        }
-        ids.put(version, next);
+    /** A drop brings back version 0. */
+    void bringBack(long version, long source) {
+        ids.put(version, at(source));
+    }
+
+    private Optional<String> nameAt(long version, List<String> columns, String id) {
+        return columns.stream().filter(name -> idOf(version, name).equals(id)).findAny();
     }
 
     private String idOf(long version, String name) {

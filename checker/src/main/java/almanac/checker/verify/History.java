@@ -191,6 +191,7 @@ final class History {
         if (write.request() instanceof Request.Drop) {
             model.beginEra(version, LastFile.NONE, Merges.NONE, Model.Kind.RESTORE);
             model.setExists(version, false);
+            model.columns.bringBack(version, 0);
             return true;
         }
         if (write.options().base() == null) {

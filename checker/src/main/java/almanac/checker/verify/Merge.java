@@ -7,13 +7,13 @@ import almanac.reference.LateUndo;
 import almanac.reference.Meeting;
 import almanac.reference.MergeMeeting;
 import almanac.reference.Merges;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An upload, a restore or an undo with some base, on top of some version, as the reference model needs it. */
@@ -85,6 +85,7 @@ final class Merge {
         return request instanceof Request.Upload upload && isMerge()
                 ? Merges.of(before + 1, upload.file().namedKeys(), upload.file()::row)
                         .without(superseded::contains)
+                        .renamed(presentNames(upload))
                 : Merges.NONE;
     }
 
@@ -117,7 +118,9 @@ final class Merge {
 
     private List<String> columns() {
         return request instanceof Request.Upload upload
-                ? upload.file().columns()
+                ? upload.file().columns().stream()
+                        .map(name -> presentNames(upload).getOrDefault(name, name))
+                        .toList()
                 : model.file(source()).columns();
     }
 
@@ -182,15 +185,27 @@ final class Merge {
         return model.exists(before) ? model.file(before).columns() : List.of();
     }
 
-    /** Tells the model what its commit does to the columns' names. */
+    /** Tells the model what its commit does to the columns. */
     void noteColumns(long version) {
-        Map<String, String> renames = renames();
-        model.columns.rename(version, renames);
-        if (!(request instanceof Request.Upload)) {
-            List<String> lacking = new ArrayList<>(model.file(source()).columns());
-            presentColumns().forEach(name -> lacking.remove(renames.getOrDefault(name, name)));
-            model.columns.bringBack(version, source(), lacking);
+        if (request instanceof Request.Upload) {
+            model.columns.replace(version, presentColumns(), renames(), columns());
+        } else {
+            model.columns.bringBack(version, source());
         }
+    }
+
+    /** A merge follows the renames that came while it was open. */
+    private Map<String, String> presentNames(Request.Upload upload) {
+        String extra = upload.file().extra();
+        if (extra == null || !isMerge()) {
+            return Map.of();
+        }
+        return Stream.concat(Stream.of(base), model.erasBetween(base, before).keySet().stream())
+                .filter(version -> model.file(version).columns().contains(extra))
+                .flatMap(version -> model.columns.follow(extra, version, before, presentColumns()).stream())
+                .findFirst()
+                .map(name -> Map.of(extra, name))
+                .orElse(Map.of());
     }
 
     /** A run is far shorter than any {@code settle_hours} but 0, so all its uploads count as made at one moment. */
@@ -199,8 +214,10 @@ final class Merge {
         edits.replaceAll((_, edited) -> renames().isEmpty() ? edited : edited.renamed(renames()));
         LastFile file = file();
         if (request instanceof Request.Undo) {
-            LateUndo undo = new LateUndo(
-                    base, model.edits(source()), model.mergesAndRepeatsBetween(base, before), edits, renames());
+            List<LateUndo.Later> since = model.mergesAndRepeatsBetween(base, before).stream()
+                    .map(later -> new LateUndo.Later(later.named(), later.before(), later.meeting(), renames()))
+                    .toList();
+            LateUndo undo = new LateUndo(base, model.edits(source()), since, edits);
             Incoming.Way back = new Incoming.Restore(undo.returning(file.columns()));
             return new Meeting(
                     undo.present(model.file(source())::row), new Incoming(file.columns(), file::row, base, back));

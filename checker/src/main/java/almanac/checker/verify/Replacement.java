@@ -77,7 +77,10 @@ final class Replacement {
             model.noteForUndo(
                     write.version(),
                     new LateUndo.Later(
-                            merge.isMerge() ? saved.byKey()::containsKey : null, model.edits(merge.before()), meeting));
+                            merge.isMerge() ? saved.byKey()::containsKey : null,
+                            model.edits(merge.before()),
+                            meeting,
+                            Map.of()));
         }
         if (!model.erasBetween(merge.base(), merge.before()).isEmpty()) {
             report.saw("commits that met other uploads: " + kind);

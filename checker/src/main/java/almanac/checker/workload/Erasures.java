@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -72,6 +73,7 @@ public final class Erasures implements AutoCloseable {
     private DataFile file = DataFile.NONE;
     private List<String> deleted = List.of();
     private long lastWithDeletedRows;
+    private @Nullable Message undoOfRemoval;
 
     public Erasures(Cluster cluster, Recorder recorder, long seed) {
         this.cluster = cluster;
@@ -84,12 +86,13 @@ public final class Erasures implements AutoCloseable {
         local = new LocalClient(() -> cluster, cluster.adminToken(), name);
     }
 
-    /** Leaves a file, a difference, and deletions of rows from both. */
+    /** Leaves a file, a difference, deletions of rows from both, and every other time a removed column. */
     public void fill() {
         write(Message.of("PUT", tenant));
         int span = Session.pick(random, SPANS);
-        upload(new DataFile(1, span, null, false), "");
-        upload(new DataFile(1, span, null, false, 1, false), "");
+        String extra = random.nextBoolean() ? DataFile.EXTRA_COLUMNS.getFirst() : null;
+        upload(new DataFile(1, span, extra, false), "");
+        upload(new DataFile(1, span, extra, false, 1, false), "");
         String secretKey = DataFile.key(span);
         put(secretKey, SECRET);
         local.start(LocalClient.LARGE_BYTES, /* keepsTenant= */ true);
@@ -107,6 +110,31 @@ public final class Erasures implements AutoCloseable {
                 .toList();
         edit("delete", deleted);
         deleted.forEach(key -> edited.put(key, null));
+        if (extra != null) {
+            removeColumn(extra);
+        }
+    }
+
+    /** Removes it, takes that back, and removes it again. */
+    private void removeColumn(String name) {
+        DataFile with = file;
+        DataFile without = new DataFile(with.seed(), with.span(), null, false, with.night(), false);
+        Message removal = Message.of("POST", table + "/columns", Map.of("remove", List.of(name)));
+        Message undo = undoOf(write(removal));
+        file = without;
+        checkRows("without a column");
+
+        write(undo);
+        file = with;
+        checkRows("with a column that has come back");
+
+        undoOfRemoval = undoOf(write(removal));
+        file = without;
+    }
+
+    private Message undoOf(Reply change) {
+        return Message.of(
+                "POST", table + "/uploads/" + change.json().path("upload").asString("") + "/undo");
     }
 
     /** Puts new rows, and brings deleted ones back, for as long as the condition holds. */
@@ -163,6 +191,12 @@ public final class Erasures implements AutoCloseable {
         checkFolderErased();
         checkRows("after the purge");
         checkNoWayBack();
+        if (undoOfRemoval != null) {
+            expect(
+                    "An undo of a purged column's removal",
+                    410,
+                    settle(keyed(undoOfRemoval)).status());
+        }
         edit("clear", deleted(Sequel.CLEARED));
         cleared.addAll(deleted(Sequel.CLEARED));
         deleted(Sequel.PUT).forEach(this::put);
@@ -284,9 +318,7 @@ public final class Erasures implements AutoCloseable {
     }
 
     private static String sorted(@Nullable Map<String, String> row) {
-        return row == null
-                ? "none"
-                : DataFile.COLUMNS.stream().map(row::get).toList().toString();
+        return row == null ? "none" : new TreeMap<>(row).toString();
     }
 
     private List<String> deleted(Sequel sequel) {

@@ -14,10 +14,10 @@ class ColumnIdsTest {
 
     @Test
     void restoreTakesARenameBackAndItsUndoRepeatsIt() {
-        ids.rename(5, Map.of("d", "e"));
+        ids.replace(5, WITH_D, Map.of("d", "e"), WITH_E);
         assertThat(ids.backTo(4, WITH_D, 9, WITH_E)).isEqualTo(Map.of("e", "d"));
 
-        ids.rename(10, Map.of("e", "d"));
+        ids.bringBack(10, 4);
         assertThat(ids.backTo(9, WITH_E, 10, WITH_D)).isEqualTo(Map.of("d", "e"));
         assertThat(ids.backTo(4, WITH_D, 10, WITH_D)).isEmpty();
     }
@@ -26,17 +26,28 @@ class ColumnIdsTest {
     void columnThatOnlyTookAnothersPlaceGetsNoOldName() {
         assertThat(ids.backTo(4, WITH_D, 9, WITH_E)).isEmpty();
 
-        ids.rename(10, Map.of("e", "d"));
-        // The table then has a new e.
+        ids.replace(10, WITH_E, Map.of("e", "d"), WITH_D);
+        ids.replace(11, WITH_D, Map.of(), WITH_E);
         assertThat(ids.backTo(10, WITH_D, 12, WITH_E)).isEmpty();
     }
 
     @Test
     void renamedColumnThatWasRemovedComesBackAsItself() {
-        ids.rename(5, Map.of("d", "e"));
-        ids.bringBack(10, 4, List.of("d"));
+        ids.replace(5, WITH_D, Map.of("d", "e"), WITH_E);
+        ids.replace(7, WITH_E, Map.of(), List.of("k"));
+        ids.bringBack(10, 4);
 
         assertThat(ids.backTo(5, WITH_E, 10, WITH_D)).isEqualTo(Map.of("d", "e"));
+        ids.replace(11, WITH_D, Map.of(), WITH_E);
         assertThat(ids.backTo(4, WITH_D, 12, WITH_E)).isEmpty();
+    }
+
+    @Test
+    void columnThatIsAddedUnderAnOldNameIsAnother() {
+        ids.replace(5, WITH_D, Map.of(), WITH_E);
+        ids.replace(6, WITH_E, Map.of(), WITH_D);
+
+        assertThat(ids.backTo(4, WITH_D, 6, WITH_D)).isEqualTo(Map.of("d", "d (going)"));
+        assertThat(ids.follow("d", 4, 6, WITH_D)).isEmpty();
     }
 }

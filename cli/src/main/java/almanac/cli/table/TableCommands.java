@@ -37,7 +37,9 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             TableCommands.Create.class,
             TableCommands.Configure.class,
-            TableCommands.AddColumns.class,
+            ColumnCommands.Add.class,
+            ColumnCommands.Remove.class,
+            ColumnCommands.Rename.class,
             TableCommands.Drop.class,
             TableCommands.Purge.class
         },
@@ -205,23 +207,6 @@ public final class TableCommands {
                     table.configure(given, tag == null ? WriteOptions.DEFAULT : WriteOptions.DEFAULT.ifMatch(tag));
             output.result(settings, () -> Text.outline(settings));
             return Exit.OK;
-        }
-    }
-
-    @Command(
-            name = "add-columns",
-            description = {"Add empty columns.", "Files that are uploaded later must have them."},
-            footer = "  almanac table add-columns acme/prices owner")
-    static final class AddColumns extends TableCommand {
-        @Parameters(index = "1..*", arity = "1..*", paramLabel = "COLUMN", description = "The new columns.")
-        List<String> columns = List.of();
-
-        @Mixin
-        IdempotencyKey idempotencyKey = new IdempotencyKey();
-
-        @Override
-        protected Exit run(Table table) {
-            return saved("Added", table.addColumns(columns, idempotencyKey.options()));
         }
     }
 

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.cli.Installation;
 import almanac.client.Almanac;
+import almanac.client.ColumnChange;
 import almanac.client.Csv;
 import almanac.client.Key;
 import almanac.client.LookupOptions;
@@ -75,6 +76,11 @@ class LocalTablesTest extends ApiContract {
                 () -> prices.addColumns(List.of("note")).version(),
                 () -> prices.replace(Csv.of("note,sku,name,price\nn,b,B,2\nn,c,C,3\nn,d,D,4\n"))
                         .version(),
+                () -> prices.changeColumns(new ColumnChange(List.of("name"), List.of("name"), Map.of("sku", "id")))
+                        .version(),
+                () -> prices.patch("b", Map.of("price", "8")).version(),
+                () -> prices.put("c", Map.of("price", "7")).version(),
+                () -> prices.merge(Csv.of("note,id,name,price\nm,d,M,6\n")).version(),
                 () -> prices.restore(2).version());
         for (Supplier<Long> commit : commits) {
             assertAnswersAsTheCluster(lookups, prices.name(), commit.get(), List.of("a", "b", "c", "d", "z"));

@@ -123,8 +123,11 @@ class RulesTest extends ApiContract {
 
         replace("allow_schema_change=true", "sku,name\na,Apple\n").ok();
         http.put(table + "/rows/a", "{}").ok();
-        setRules(RULES).ok();
-        violation(replace("allow_schema_change=true", BAD));
+        setRules(RULES).fails(400, "unknown_column");
+        long without = http.get(table).version();
+        replace("allow_schema_change=true", BAD).ok();
+        http.post(table + "/restore", "{'version':" + (without - 2) + "}").ok();
+        violation(replace("", BAD));
     }
 
     @Test
@@ -164,7 +167,9 @@ class RulesTest extends ApiContract {
 
         http.post(table + "/restore", "{'version':1}").ok();
 
-        assertHas(http.get(table).ok(), "{'rules':{'price':{'type':'number'},'fee':{'max_length':1}}}");
+        assertHas(http.get(table).ok(), "{'rules':{'price':{'type':'number'}}}");
+        http.post(table + "/restore", "{'version':4}").ok();
+        assertHas(http.get(table).ok(), "{'rules':{'cost':{'type':'number'},'fee':{'max_length':1}}}");
     }
 
     @Test

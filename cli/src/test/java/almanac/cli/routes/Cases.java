@@ -464,24 +464,24 @@ final class Cases {
                 REFUSED,
                 (tenant, id) -> tenant.narrow().request(id).json(Map.of("previous", "", "note", text(0, 1025))));
         add(
-                "addColumns",
+                "changeColumns",
                 "one column",
                 SERVED,
                 (tenant, id) -> tenant.narrow().request(id).json(Map.of("add", List.of("w"))));
         add(
-                "addColumns",
+                "changeColumns",
                 "the most and longest columns",
                 SERVED,
                 (tenant, id) -> tenant.narrow().request(id).json(Map.of("add", Largest.COLUMNS.subList(2, COLUMNS))));
         add(
-                "addColumns",
+                "changeColumns",
                 "to the largest rows",
                 SERVED,
                 (tenant, id) -> tenant.loaded("k,v\n" + lines(20, at -> "k" + at + "," + text(at, ROW_BYTES - 10)))
                         .request(id)
                         .json(Map.of("add", List.of("w"))));
         add(
-                "addColumns",
+                "changeColumns",
                 "a column too many",
                 REFUSED,
                 (tenant, id) -> tenant.loaded(WIDE_ROW).request(id).json(Map.of("add", List.of("w"))));

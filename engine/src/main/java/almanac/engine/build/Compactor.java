@@ -45,7 +45,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -90,37 +89,38 @@ public final class Compactor {
 
     /** Merges the layers of some runs into one run. */
     public static Run merge(Node node, List<Layer> layers, KeyHash hash, Supplier<ObjectWriter> objects, Sieve sieve) {
-        return merge(node, layers, hash, objects, 0, slice -> {
+        return mergeBy(node, layers, hash, objects, slice -> {
             Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);
             return (cursor, records) -> records.addAll(cursor, keep);
         });
     }
 
-    /** The same, with each value changed. That may make it so many bytes longer. */
+    /** The same, with each value changed, or left out for a null. */
     public static Run map(
             Node node,
             List<Layer> layers,
             KeyHash hash,
             Supplier<ObjectWriter> objects,
-            int growthBytes,
-            UnaryOperator<Value> change) {
-        return merge(node, layers, hash, objects, growthBytes, _ -> (cursor, records) -> {
+            Function<Value, @Nullable Value> change) {
+        return mergeBy(node, layers, hash, objects, _ -> (cursor, records) -> {
             while (cursor.next()) {
-                records.add(cursor.key(), change.apply(cursor.value()));
+                Value next = change.apply(cursor.value());
+                if (next != null) {
+                    records.add(cursor.key(), next);
+                }
             }
         });
     }
 
-    private static Run merge(
+    private static Run mergeBy(
             Node node,
             List<Layer> layers,
             KeyHash hash,
             Supplier<ObjectWriter> objects,
-            int growthBytes,
             Function<Slice, BiConsumer<MergeCursor, RunBuffer>> copiers) {
         long bytes = layers.stream()
                 .map(Layer::files)
-                .mapToLong(files -> files.bytes() + files.rows() * growthBytes)
+                .mapToLong(files -> files.bytes())
                 .sum();
         int bits = Math.max(
                 Slice.bitsFor(layers, node.sizes().sliceBytes()),

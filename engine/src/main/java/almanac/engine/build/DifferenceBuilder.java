@@ -8,6 +8,7 @@ import almanac.engine.protocol.Upload;
 import almanac.engine.rebase.Replacement;
 import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
+import almanac.format.cells.Cells;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.rows.PackedFrame;
@@ -18,6 +19,7 @@ import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -71,32 +73,37 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
         return (repeats.isEmpty() && result.run().bytes() > room)
                         || !workshop.quotaAllows(upload.table(), file, result.run())
                 ? null
-                : Replacement.ofDifference(schema, result.run(), result.changes(), result.rows(), endsWithLineBreak);
+                : Replacement.ofDifference(
+                        table.columns(), result.run(), result.changes(), result.rows(), endsWithLineBreak);
     }
 
     /**
      * All the rows of a file that is stored whole after all. Those that it repeats come from the file at its base, so that they meet their
      * duplicates as they were sent. Only if that is gone do they come as later merges have left them.
      */
-    public RowSet withRepeated(RowSet fresh, Repeats repeats, RowFileWriter writer) {
+    public RowSet withRepeated(Schema schema, RowSet fresh, Repeats repeats, RowFileWriter writer) {
         Table atBase = table.base().version() <= upload.base() ? null : Origin.tableAtBase(node, upload, table);
         if (atBase != null
                 && atBase.base().file().sharesRowFilesWith(table.base().file())) {
             try (NumberedFile previous = NumberedFile.atHolders(node, workshop.local(), upload.table(), atBase)) {
-                return withRepeated(fresh, repeats.rows(), previous, writer);
+                return withRepeated(schema, fresh, repeats.rows(), previous, writer);
             }
         }
         NumberedFile previous = arrivals.previous.openAsOf(table).rows();
         repeats.allowForMerges(node, table, upload.base(), previous);
-        return withRepeated(fresh, repeats.rows(), previous, writer);
+        return withRepeated(schema, fresh, repeats.rows(), previous, writer);
     }
 
-    private RowSet withRepeated(RowSet fresh, RoaringBitmap repeated, NumberedFile previous, RowFileWriter writer) {
+    private RowSet withRepeated(
+            Schema schema, RowSet fresh, RoaringBitmap repeated, NumberedFile previous, RowFileWriter writer) {
         try (writer) {
             Permits adding = new Permits(node.scheduler(), 1);
 
             RowSet rows = previous.file().rowSet();
-            Packing packing = arrivals.packing(table.schema(), table.hash());
+            Packing packing = arrivals.packing(schema, table.hash());
+            // A merged row may have cells in columns that were added after the upload's.
+            UnaryOperator<byte[]> fitted =
+                    table.columns().isPlain() ? null : row -> Cells.resized(row, schema.cellCount());
             Tasks.forEach(node.scheduler(), rows.files().size(), FILES_AT_ONCE, index -> {
                 if (repeated.intersects(rows.firstRow(index), rows.firstRow(index + 1))) {
                     node.workspace()
@@ -106,7 +113,7 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
                                     () -> {
                                         // Of a key's several rows, only the first is ever marked as repeated.
                                         RowFile.Frames copied = previous.rewrite(
-                                                index, packing, row -> repeated.contains((int) row), _ -> true);
+                                                index, packing, fitted, row -> repeated.contains((int) row), _ -> true);
                                         adding.with(() -> {
                                             writer.add(copied);
                                             return true;

@@ -18,7 +18,6 @@ import almanac.engine.task.Tasks;
 import almanac.format.keyed.Run;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Table;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -149,7 +148,7 @@ public final class HeadStart implements AutoCloseable {
     }
 
     private static Replacement sameAs(Table table) {
-        return Replacement.of(table.schema(), List.of(), table.base().file());
+        return Replacement.of(table.columns(), table.base().file());
     }
 
     /** What is done of the first round, for a file that has all arrived and is up to date with that table. */
@@ -165,6 +164,7 @@ public final class HeadStart implements AutoCloseable {
         // The later rounds read the runs that the rehearsal has seen, and those last only as long as the history.
         // Only the difference's keys are met again, and it may lack those of the merged rows that are kept.
         if (rehearsal == null
+                || table.hasOtherColumnsThan(rehearsal.table())
                 || (replacement.mergedRows().kept() > 0
                         && (replacement.file().differences().isEmpty()
                                 || table.base().replacedAt() > upload.base()))

@@ -135,8 +135,7 @@ public final class Likeness {
     }
 
     boolean hasSameColumns(Table table, Schema schema) {
-        return schema.equals(table.base().schema())
-                && upload.columns().renames(table).isEmpty();
+        return upload.columns().areLikeTables(table, schema);
     }
 
     /** Whether the table's file has most rows of a frame, as they are. False if that can't be found out cheaply. */
@@ -227,8 +226,8 @@ public final class Likeness {
             nextSampleBytes = 2 * freshBytes + node.sizes().rowFileBytes();
             // The frame itself may be saved and released meanwhile.
             PackedFrame frame = chunk.frames().getFirst().copy();
-            deciding =
-                    node.scheduler().spawn(() -> looksAlike(table, frame) && stage instanceof Sampling && begin(table));
+            deciding = node.scheduler()
+                    .spawn(() -> looksAlike(table, frame) && stage instanceof Sampling && begin(table, schema));
         }
         // All parts wait for the first sample. A file that didn't start alike seldom becomes so, and waits for no
         // other.
@@ -272,7 +271,7 @@ public final class Likeness {
                 && atBase.base().file().sharesRowFilesWith(table.base().file());
     }
 
-    private boolean begin(Table table) {
+    private boolean begin(Table table, Schema schema) {
         if (!previous.isSound()) {
             stopSince("the store didn't show that it has all of the last one");
         } else if (!hasRowFilesOfBase(table)) {
@@ -280,7 +279,7 @@ public final class Likeness {
         } else if (stage instanceof Sampling) {
             comparedSet = table.base().file().rowSet().id();
             comparison = new FrameComparison(node, upload, table);
-            stage = new Comparing(comparison, table.schema());
+            stage = new Comparing(comparison, schema);
             // Builders that only take parts won't build the difference.
             if (upload.progress().builder().equals(node.id())) {
                 previous.openAhead(table, workshop.budget());

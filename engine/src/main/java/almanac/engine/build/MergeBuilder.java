@@ -1,8 +1,7 @@
 package almanac.engine.build;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import almanac.engine.admit.Workspace;
+import almanac.engine.core.Limits;
 import almanac.engine.history.MergeStamps;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.history.RunWriter;
@@ -16,10 +15,12 @@ import almanac.engine.storage.FileRows;
 import almanac.engine.storage.Nearby;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.Decoder;
+import almanac.format.cells.Cells;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Key;
 import almanac.format.cells.Keys;
+import almanac.format.cells.Row;
 import almanac.format.cells.Rows;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.KeyBatch;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
@@ -59,11 +60,16 @@ public final class MergeBuilder {
     private final Workshop workshop;
     private final Upload upload;
     private final Table table;
-    private final Schema schema;
+    private final Columns columns;
     private final CopiedFile copies;
 
-    /** The ids of the columns that were added while it was open, and that it came without. */
-    private final List<Long> lacking;
+    private final int sentCells;
+
+    /** For each of the table's stored cells, its position in the rows that were sent, or -1. Null if that is the same for all. */
+    private final int @Nullable [] sources;
+
+    /** The stored cells of the columns that it came without: removed ones, and those that were added while it was open. */
+    private final List<Integer> keptCells;
 
     private FileChanges changes = FileChanges.NONE;
     private long namedErased;
@@ -72,18 +78,26 @@ public final class MergeBuilder {
     /** Only for a dry run: the previous file's rows of the keys that it names. */
     private final List<Run> namedBefore = new ArrayList<>();
 
-    /** The schema is the table's, without the delete column. The file was {@code lacking} some of those. */
-    public MergeBuilder(Node node, Workshop workshop, Upload upload, Table table, Schema schema, List<String> lacking) {
+    /** {@code sent} are the columns of its rows, without the delete column. */
+    public MergeBuilder(Node node, Workshop workshop, Upload upload, Table table, Columns sent) {
         this.node = node;
         this.workshop = workshop;
         this.upload = upload;
         this.table = table;
-        this.schema = schema;
-        List<Long> ids = table.standing().columnIds(schema.cellCount());
-        this.lacking = lacking.stream()
-                .map(column -> ids.get(Schema.indexOf(schema.cellNames(), column)))
+        this.columns = table.exists() ? table.columns() : sent;
+        this.sentCells = sent.storedCells();
+        int[] positions = columns.storedCellsIn(sent);
+        this.sources = Arrays.equals(positions, IntStream.range(0, sentCells).toArray()) ? null : positions;
+        this.keptCells = IntStream.range(0, positions.length)
+                .filter(cell -> positions[cell] < 0)
+                .boxed()
                 .toList();
         this.copies = new CopiedFile(node, upload.table(), table);
+    }
+
+    /** The table's, or the merge's own if it makes the table. */
+    public Columns columns() {
+        return columns;
     }
 
     public Merged build(RowSet rows, ObjectWriter objects) {
@@ -103,7 +117,7 @@ public final class MergeBuilder {
         }
         Base base = current.base();
         FileLayer file = FileLayer.EMPTY.withDifferences(List.copyOf(namedBefore));
-        Base.Live content = Base.Live.of(current.schema(), file);
+        Base.Live content = Base.Live.of(current.columns(), file);
         return new Table(
                 current.snapshot(),
                 new Base(base.version(), base.replacedAt(), content, base.past(), base.oldestVersion()));
@@ -113,11 +127,14 @@ public final class MergeBuilder {
     public RowSet allRows(FileLayer file, RowFileWriter writer) {
         Packing packing = new Packing(table.hash());
         try (writer;
-                TableScan scan = new TableScan(node, workshop.local(), schema, table.hash(), file.stack())) {
+                TableScan scan = TableScan.ofStored(node, workshop.local(), columns, table.hash(), file.stack())) {
             scan.forEach(
                     1 << AT_ONCE_BITS,
                     rows -> {
                         RowPacker packer = packing.packer();
+                        while (!columns.isPlain() && rows.next()) {
+                            packer.add(rows.key(), columns.projection().padded(rows.value()));
+                        }
                         packer.addAll(rows);
                         return packer.take();
                     },
@@ -175,6 +192,7 @@ public final class MergeBuilder {
                 stamps.finish(),
                 upload.openedAt().order(),
                 superseded,
+                keptCells,
                 changes);
     }
 
@@ -195,7 +213,7 @@ public final class MergeBuilder {
             for (int index = 0; index < stamps.size(); index++) {
                 Key key = rows.keys().get(index);
                 // Its mark must be a valid one all the same.
-                valueOf(key, rows.cells().get(index));
+                deletes(key, rows.cells().get(index));
                 if (!isLater.test(stamps.get(index)) && !erased.contains(key)) {
                     some.keys().add(key);
                     some.cells().add(rows.cells().get(index));
@@ -208,6 +226,9 @@ public final class MergeBuilder {
     }
 
     private void stamp(SortedRows.Some rows, RunBuffer out) {
+        List<Long> lacking = keptCells.isEmpty()
+                ? List.of()
+                : keptCells.stream().map(columns.cellIds()::get).toList();
         Value ofRow =
                 MergeStamp.pending(false, upload.openedAt().order(), lacking).encode();
         Value ofRemoval =
@@ -215,7 +236,7 @@ public final class MergeBuilder {
         node.compute(() -> {
             for (int index = 0; index < rows.keys().size(); index++) {
                 Key key = rows.keys().get(index);
-                out.add(key, valueOf(key, rows.cells().get(index)).kind().deletes() ? ofRemoval : ofRow);
+                out.add(key, deletes(key, rows.cells().get(index)) ? ofRemoval : ofRow);
             }
             return true;
         });
@@ -232,7 +253,8 @@ public final class MergeBuilder {
                         mayHaveEdits.test(index)
                                 ? Trace.ofMerge(
                                         terms,
-                                        valueOf(key, rows.cells().get(index)).cellsOver(null),
+                                        valueOf(key, rows.cells().get(index), null)
+                                                .cellsOver(null),
                                         List.of())
                                 : Trace.NAMED);
             }
@@ -267,7 +289,7 @@ public final class MergeBuilder {
         return node.compute(() -> IntStream.range(0, keys.size())
                 .filter(index -> old.get(index) == null)
                 .mapToObj(notes::get)
-                .filter(noted -> noted != null && Notes.areOfErasedRow(noted, schema.cellCount()))
+                .filter(noted -> noted != null && Notes.areOfErasedRow(noted, columns.storedCells()))
                 .count());
     }
 
@@ -296,31 +318,48 @@ public final class MergeBuilder {
         for (int index = 0; index < old.size(); index++) {
             byte[] before = old.get(index);
             Key key = rows.keys().get(from + index);
-            Value after = valueOf(key, rows.cells().get(from + index));
+            Value after = valueOf(key, rows.cells().get(from + index), before);
             out.add(key, after);
             if (oldOut != null && before != null) {
                 oldOut.add(key, before);
             }
-            found = found.plus(FileChanges.ofRow(before, after.cellsOver(null)));
+            found = found.plus(FileChanges.ofRow(
+                    columns.projection().shownIfAny(before),
+                    columns.projection().shownIfAny(after.cellsOver(null))));
         }
         return found;
     }
 
     /** The delete column's cell comes last. */
-    private Value valueOf(Key key, byte[] cells) {
+    private boolean deletes(Key key, byte[] cells) {
         String column = upload.options().ruleOptions().deleteColumn();
         if (column == null) {
-            return new Value(Layer.Kind.CHANGED, cells);
+            return false;
         }
         Decoder in = new Decoder(cells);
-        for (int cell = 0; cell < schema.cellCount(); cell++) {
-            in.bytes();
+        for (int cell = 0; cell < sentCells; cell++) {
+            in.span();
         }
-        int end = in.position();
-        String mark = new String(in.bytes(), UTF_8);
-        return DeleteMarks.deletes(mark, column, key)
-                ? REMOVED
-                : new Value(Layer.Kind.CHANGED, Arrays.copyOf(cells, end));
+        return DeleteMarks.deletes(in.text(), column, key);
+    }
+
+    /** A row that was sent, as the table stores it. It keeps the other cells of the row {@code before}, unless it would be too large. */
+    private Value valueOf(Key key, byte[] cells, byte @Nullable [] before) {
+        if (deletes(key, cells)) {
+            return REMOVED;
+        }
+        if (sources == null) {
+            boolean isMarked = upload.options().ruleOptions().deleteColumn() != null;
+            return new Value(Layer.Kind.CHANGED, isMarked ? Cells.resized(cells, sentCells) : cells);
+        }
+        Row own = Row.decode(cells, 0, cells.length, sentCells).moved(sources);
+        Row old = Row.decode(before, sources.length);
+        Row row = new Row(own.cells().clone());
+        if (old != null) {
+            keptCells.forEach(cell -> row.cells()[cell] = old.cells()[cell]);
+        }
+        return new Value(
+                Layer.Kind.CHANGED, (row.bytes() + key.bytes().length > Limits.ROW_BYTES ? own : row).encode());
     }
 
     /** A partition's share of {@link #namedBefore}. They may be far wider than the rows that name them. */

@@ -29,6 +29,7 @@ import almanac.format.view.Overlay;
 import almanac.format.view.StandingRows;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +60,7 @@ public final class NumberedFile implements AutoCloseable {
     private NumberedFile(Node node, LocalTables tables, TableName name, Table table, FileLayer file, RowStack opened) {
         this.node = node;
         this.source = new FileRows.Source(name, table.snapshot().seed(), file);
-        this.local = tables.open(table.schema(), table.hash(), opened);
+        this.local = tables.open(table.columns(), table.hash(), opened);
     }
 
     /** The table's last file, for work on a few of its rows. */
@@ -137,14 +138,20 @@ public final class NumberedFile implements AutoCloseable {
     /**
      * Packs the wanted rows of one row file, as the differences leave them.
      *
+     * @param change gives all rows as many cells, unless they have
      * @param isFirst tells of a row that a difference changes whether it is the first of its key
      */
-    public RowFile.Frames rewrite(int rowFile, Packing packing, LongPredicate isWanted, LongPredicate isFirst) {
+    public RowFile.Frames rewrite(
+            int rowFile,
+            Packing packing,
+            @Nullable UnaryOperator<byte[]> change,
+            LongPredicate isWanted,
+            LongPredicate isFirst) {
         RowSet set = file().rowSet();
         IndexedRows rows = local.view().rows();
         FileRef stored = set.files().get(rowFile);
         byte[] bytes = rows != null ? new byte[0] : node.await(node.files().readOnce(stored, Lane.BULK));
-        return local.compute(() -> new StandingRows(layers(), hash(), packing)
+        return local.compute(() -> new StandingRows(layers(), hash(), packing, change)
                 .of(
                         rows != null
                                 ? rows.all().framesOf(rowFile)

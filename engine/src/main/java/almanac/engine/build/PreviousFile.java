@@ -93,7 +93,7 @@ public final class PreviousFile implements AutoCloseable {
 
     /** With all of its row files. The caller closes it. */
     LocalTables.Local openWhole(Table table) {
-        return tables.open(table.schema(), table.hash(), table.base().file().stack());
+        return tables.open(table.columns(), table.hash(), table.base().file().stack());
     }
 
     /** As {@link #open}, and with the merges that have come since that. The row files are the same, and stay open. */

@@ -6,10 +6,9 @@ import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.protocol.Edit;
 import almanac.engine.storage.FileRows;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Key;
-import almanac.format.cells.Rename;
 import almanac.format.cells.Row;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.EntryBytes;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Value;
@@ -31,9 +30,7 @@ record DeletedRow(Node node, Draft draft, Key key) {
             return false;
         }
         long before = EntryBytes.versionAt(deletion.bytes(), 0) - 1;
-        if (!draft.table().lineage().columns().reaches(before)) {
-            return false;
-        }
+
         node.catalog().awaitRevision(draft.generation());
         try {
             return new History(node).reading(draft.name(), before, then -> then.exists() && hasRowOf(put, then));
@@ -46,16 +43,15 @@ record DeletedRow(Node node, Draft draft, Key key) {
     }
 
     private boolean hasRowOf(Edit put, Table then) {
-        int cellCount = then.schema().cellCount();
+        int cellCount = then.columns().storedCells();
         var source = FileRows.Source.of(draft.name(), then);
         Row file = Row.decode(
                 node.fileRows().find(source, List.of(key), draft.lane()).get(key), cellCount);
         Value entry = entryIn(then);
         Row row = entry == null ? file : entry.entry(cellCount, file).over(file);
-        Schema schema = draft.table().schema();
-        Map<Integer, byte[]> cells = EditedRow.cellsOf(put, schema);
-        List<Rename> back = draft.table().lineage().columns().backTo(then.version(), then.schema(), schema);
-        int[] sources = schema.renamed(back).cellsIn(then.schema());
+        Columns columns = draft.table().columns();
+        Map<Integer, byte[]> cells = EditedRow.cellsOf(put, columns);
+        int[] sources = columns.storedCellsIn(draft.table().columnsOf(then));
         return row != null
                 && IntStream.range(0, sources.length)
                         .allMatch(cell -> Arrays.equals(

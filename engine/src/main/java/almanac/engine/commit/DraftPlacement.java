@@ -8,8 +8,6 @@ import almanac.engine.core.RangeAnswer;
 import almanac.engine.node.Node;
 import almanac.engine.tenant.Crowding;
 import almanac.format.snapshot.Base;
-import almanac.format.snapshot.ColumnHistory;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +19,18 @@ record DraftPlacement(Node node, Draft draft) {
     }
 
     /**
-     * The same, in the swap that brings in a file with so many shards. The table's rules follow the columns that it renames.
+     * The same, in the swap that brings in a file with so many shards.
      *
+     * @param rules the table's from now on, or null if they stay
      * @param restored the version that the file comes back from, if any
      */
-    void showFile(int shards, ColumnHistory.Step renames, @Nullable RangeAnswer ranges, @Nullable Long restored) {
+    void showFile(int shards, @Nullable ColumnRules rules, @Nullable RangeAnswer ranges, @Nullable Long restored) {
         change(placement -> {
             Placement answered = ranges == null
                     ? backAt(placement, restored)
                     : placement.remembering(
                             ranges.after(placement.ranges(), draft.table().version()));
-            return showing(renamed(answered, renames), shards);
+            return showing(withRules(answered, rules), shards);
         });
     }
 
@@ -43,12 +42,16 @@ record DraftPlacement(Node node, Draft draft) {
                 : placement;
     }
 
-    private static Placement renamed(Placement was, ColumnHistory.Step renames) {
-        ColumnRules rules = was.policy().rules();
+    /** Null leaves them as they are. */
+    void setRules(@Nullable ColumnRules rules) {
+        change(placement -> withRules(placement, rules));
+    }
+
+    static Placement withRules(Placement was, @Nullable ColumnRules rules) {
         return rules == null
                 ? was
                 : was.withSettings(
-                        was.copies(), was.overwriteEdits(), was.policy().with(rules.after(renames)));
+                        was.copies(), was.overwriteEdits(), was.policy().with(rules));
     }
 
     /** For a swap that rewrites the table's file. That changes its shards only if it gains or loses its row files. */
@@ -58,17 +61,19 @@ record DraftPlacement(Node node, Draft draft) {
         }
     }
 
-    /** The names under which the table has rules, or had them when it was dropped. */
-    Set<String> ruled() {
+    /** Those in the table's settings, or in the settings that it had when it was dropped. */
+    ColumnRules rules() {
+        // They may have come with this node's own swap.
+        node.catalog().awaitRevision(draft.generation());
         Placement own = draft.table().base().content() instanceof Base.Dropped(byte[] had) && had.length > 0
                 ? Placement.FAMILY.decoder().apply(had)
                 : settings();
-        return own.policy().effectiveRules().byColumn().keySet();
+        return own.policy().effectiveRules();
     }
 
     /** Gives a dropped table the settings back that it had. */
-    void bringBack(Base.Dropped dropped, int shards, ColumnHistory.Step renames, @Nullable Long restored) {
-        Placement had = renamed(backAt(Placement.FAMILY.decoder().apply(dropped.settings()), restored), renames);
+    void bringBack(Base.Dropped dropped, int shards, @Nullable ColumnRules rules, @Nullable Long restored) {
+        Placement had = withRules(backAt(Placement.FAMILY.decoder().apply(dropped.settings()), restored), rules);
         Versioned<Placement> record = record();
         Placement held = had.heldAs(node.placement(draft.name()).allShardings());
         draft.transaction().replace(record, showing(placed(held), shards));

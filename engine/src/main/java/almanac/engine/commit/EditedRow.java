@@ -8,6 +8,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
 import almanac.engine.protocol.Edit;
+import almanac.format.cells.Columns;
 import almanac.format.cells.KeyKind;
 import almanac.format.cells.Schema;
 import java.util.ArrayList;
@@ -21,35 +22,36 @@ import org.jspecify.annotations.Nullable;
 final class EditedRow {
     private EditedRow() {}
 
-    /** By position. Throws the edit's refusal, if there is one. */
-    static Map<Integer, byte[]> cellsOf(Edit edit, Schema schema) {
+    /** By their positions in a stored row. Throws the edit's refusal, if there is one. */
+    static Map<Integer, byte[]> cellsOf(Edit edit, Columns columns) {
+        Schema schema = columns.schema();
         Map<Integer, byte[]> cells = new HashMap<>();
         edit.row().forEach((name, value) -> {
             int column = Schema.indexOf(schema.columns(), name);
             if (column < 0) {
                 throw ErrorCode.UNKNOWN_COLUMN.because("The table has no column " + Problem.quote(name)
                         + ". Its columns are " + Problem.quote(schema.columns())
-                        + "; an upload with allow_schema_change=true adds one.");
+                        + ". Add the column first.");
             }
             if (column == schema.keyIndex()) {
                 if (!value.equals(edit.key())) {
                     throw otherKey(name);
                 }
-            } else if (cells.put(schema.cellOf(column), value.getBytes(UTF_8)) != null) {
+            } else if (cells.put(columns.storedCellOf(column), value.getBytes(UTF_8)) != null) {
                 throw ErrorCode.INVALID_REQUEST.because("The row names column " + Problem.quote(name) + " twice.");
             }
         });
         if (schema.kind() != null) {
-            spellKey(edit, schema, schema.kind(), cells);
+            spellKey(edit, columns, schema.kind(), cells);
         }
         return cells;
     }
 
     /** Throws unless all cells of a put, or a patch's own, pass the table's rules. */
-    static void check(Edit edit, Map<Integer, byte[]> cells, Schema schema, List<CellCheck> checks) {
+    static void check(Edit edit, Map<Integer, byte[]> cells, Columns columns, List<CellCheck> checks) {
         for (CellCheck check : checks) {
-            boolean isKey = check.column == schema.keyIndex();
-            byte[] cell = isKey ? null : cells.get(schema.cellOf(check.column));
+            boolean isKey = check.column == columns.schema().keyIndex();
+            byte[] cell = isKey ? null : cells.get(columns.storedCellOf(check.column));
             if (cell != null) {
                 check.require(edit.key(), cell);
             } else if (edit.op() == Edit.Op.PUT) {
@@ -59,22 +61,23 @@ final class EditedRow {
     }
 
     /** A put spells the key as its row does, or else as it was addressed. An exact key has no spelling for a patch to hold. */
-    private static void spellKey(Edit edit, Schema schema, KeyKind kind, Map<Integer, byte[]> cells) {
+    private static void spellKey(Edit edit, Columns columns, KeyKind kind, Map<Integer, byte[]> cells) {
         List<String> spelling = new ArrayList<>(kind.cellsOf(edit.key()));
         byte[] stored = checked(kind.stored(spelling), edit, kind);
         for (int index = 0; index < spelling.size(); index++) {
             int column = kind.columns().get(index);
-            byte[] named = cells.get(column);
+            int cell = columns.storedCellOf(column);
+            byte[] named = cells.get(cell);
             if (named != null) {
                 spelling.set(index, new String(named, UTF_8));
                 if (!Arrays.equals(stored, kind.stored(spelling))) {
-                    throw otherKey(schema.columns().get(column));
+                    throw otherKey(columns.schema().columns().get(column));
                 }
                 if (edit.op() == Edit.Op.PATCH && kind.match() == KeyKind.Match.EXACT) {
-                    cells.remove(column);
+                    cells.remove(cell);
                 }
             } else if (edit.op() == Edit.Op.PUT) {
-                cells.put(column, spelling.get(index).getBytes(UTF_8));
+                cells.put(cell, spelling.get(index).getBytes(UTF_8));
             }
         }
     }

@@ -44,7 +44,7 @@ record ExpiredEdits(Node node, Draft draft) {
                         Slice.around(keys.getFirst().hash(), keys.getLast().hash()),
                         node.compute(() -> KeyBatch.of(keys)));
         Value cleared =
-                Entry.clear(table.version() + 1, table.schema().cellCount()).encode();
+                Entry.clear(table.version() + 1, table.columns().storedCells()).encode();
         // The sweep's time is from before these entries, and a node that restarted may have dated them with an earlier
         // one.
         long nowMillis = Math.min(expire.nowMillis(), node.clock().millis());

@@ -128,7 +128,7 @@ public final class PurgeOperations {
                         .purged(was.version())
                         .with(draft.table().deliveries())
                         .with(old.lineage().standing().with(stamps))
-                        .with(draft.table().exists() ? old.lineage().columns() : ColumnHistory.NONE));
+                        .with(draft.table().exists() ? old.lineage().columns().with(List.of()) : ColumnHistory.NONE));
         Snapshot snapshot = was.purged(base.encode(), runs.edits(), runs.outcomes(), runs.newestDropped());
         new DraftPlacement(node, draft).showRewritten(old, base);
         draft.set(new Table(snapshot, base));

@@ -156,7 +156,7 @@ final class RowEdits {
             return List.of(0);
         }
         Stream<Integer> asSent = IntStream.range(0, edits.size()).boxed();
-        return edits.stream().noneMatch(Edit::readsRow)
+        return edits.stream().noneMatch(edit -> readsRow(table, edit))
                 ? asSent.toList()
                 : asSent
                         .collect(Collectors.groupingBy(
@@ -245,7 +245,7 @@ final class RowEdits {
                 continue;
             }
             Key key = keyOf(table, edit);
-            boolean withFileRow = edit.readsRow() || mayExpireByDefault(edit);
+            boolean withFileRow = readsRow(table, edit) || mayExpireByDefault(edit);
             RowsRead early = readEarly.get(index);
             if (early != null && early.covers(key, withFileRow)) {
                 known.computeIfAbsent(early, _ -> new HashSet<>()).add(key);
@@ -277,7 +277,7 @@ final class RowEdits {
     /** Whether a draft may need the key's entry. Without a table, any deletion may. */
     static boolean mayRead(Node node, TableName name, @Nullable Table table, Edit edit) {
         if (edit.op() != Edit.Op.DELETE) {
-            return edit.readsRow() || edit.unchangedSince() != null;
+            return readsRow(table, edit) || edit.unchangedSince() != null;
         }
         return table == null || readsEntry(table, edit) || mayExpireByDefault(node, name, edit);
     }
@@ -288,7 +288,7 @@ final class RowEdits {
             if (table.exists() && mayRead(node, name, table, edit)) {
                 wanted.merge(
                         keyOf(table, edit),
-                        edit.readsRow() || mayExpireByDefault(node, name, edit),
+                        readsRow(table, edit) || mayExpireByDefault(node, name, edit),
                         Boolean::logicalOr);
             }
         }
@@ -299,11 +299,20 @@ final class RowEdits {
      * back those of an earlier base.
      */
     private static boolean readsEntry(Table table, Edit edit) {
-        return edit.readsRow()
+        return readsRow(table, edit)
                 || edit.unchangedSince() != null
                 || (edit.op() == Edit.Op.DELETE
                         && (!table.base().notes().isEmpty()
                                 || !table.base().past().isEmpty()));
+    }
+
+    /** A put keeps the row's cells in removed columns. */
+    private static boolean readsRow(@Nullable Table table, Edit edit) {
+        return edit.readsRow()
+                || (edit.op() == Edit.Op.PUT
+                        && table != null
+                        && table.exists()
+                        && table.projection().removesAny());
     }
 
     private static boolean mayExpireByDefault(Node node, TableName name, Edit edit) {
@@ -336,7 +345,7 @@ final class RowEdits {
             int first = next;
             next += edits.size();
             long bytes =
-                    Write.bytesOf(edits) + (long) CELL_WORK * table.schema().cellCount() * edits.size();
+                    Write.bytesOf(edits) + (long) CELL_WORK * table.columns().storedCells() * edits.size();
             work(bytes + (edits.size() > 1 ? readBytes : 0), () -> {
                 for (int index = first; index < first + edits.size(); index++) {
                     enterUnlessRefused(all.get(index), positions.get(index), entered);
@@ -396,10 +405,10 @@ final class RowEdits {
     }
 
     private void enter(Edit edit, int position, Entered entered) {
-        int cellCount = table.schema().cellCount();
+        int cellCount = table.columns().storedCells();
         Key key = keyOf(table, edit);
-        Map<Integer, byte[]> cells = EditedRow.cellsOf(edit, table.schema());
-        EditedRow.check(edit, cells, table.schema(), entered.checks);
+        Map<Integer, byte[]> cells = EditedRow.cellsOf(edit, table.columns());
+        EditedRow.check(edit, cells, table.columns(), entered.checks);
         byte[] fileRow = saved.fileRows().get(key);
         Row file = Row.decode(fileRow, cellCount);
         Value beforeRequest = written.getOrDefault(key, saved.entries().get(key));
@@ -412,13 +421,13 @@ final class RowEdits {
         }
         Value before = entered.entries.getOrDefault(key, beforeRequest);
         // A put and a clear owe nothing to what was there, unless they have a condition.
-        boolean builds = edit.readsRow() || edit.op() == Edit.Op.DELETE;
+        boolean builds = readsRow(table, edit) || edit.op() == Edit.Op.DELETE;
         Entry current = before == null || !builds ? Entry.clear(0, cellCount) : before.entry(cellCount, file);
-        checkCondition(edit, edit.readsRow() ? current.over(file) : null);
+        checkCondition(edit, edit.readsRow() ? table.projection().shownIfAny(current.over(file)) : null);
         Entry entry = switch (edit.op()) {
             case DELETE -> current.deleted(version, table.remembersEditsAfter());
             case CLEAR -> Entry.clear(version, cellCount);
-            case PUT -> Entry.put(version, wholeRow(cells));
+            case PUT -> current.followedByPut(version, wholeRow(cells), file, table.projection());
             case PATCH -> patch(current, file, cells);
         };
         checkSize(key, entry.over(file));
@@ -473,7 +482,7 @@ final class RowEdits {
     }
 
     private Row wholeRow(Map<Integer, byte[]> cells) {
-        byte[][] row = new byte[table.schema().cellCount()][];
+        byte[][] row = new byte[table.columns().storedCells()][];
         Arrays.setAll(row, cell -> cells.getOrDefault(cell, new byte[0]));
         return new Row(row);
     }
@@ -485,9 +494,12 @@ final class RowEdits {
         return current.patch(version, cells);
     }
 
-    private static void checkSize(Key key, @Nullable Row row) {
+    private void checkSize(Key key, @Nullable Row row) {
         if (row != null && key.bytes().length + row.bytes() > Limits.ROW_BYTES) {
-            throw ErrorCode.TOO_LARGE.because("A row has at most " + Limits.ROW_BYTES + " bytes.");
+            throw ErrorCode.TOO_LARGE.because("A row has at most " + Limits.ROW_BYTES + " bytes."
+                    + (table.projection().removesAny()
+                            ? " Its cells in removed columns count until the next file or purge."
+                            : ""));
         }
     }
 

@@ -15,7 +15,6 @@ import almanac.engine.rebase.Replacement;
 import almanac.format.keyed.Run;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Base;
-import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Deliveries;
 import almanac.format.snapshot.Kept;
 import almanac.format.snapshot.Lineage;
@@ -27,11 +26,8 @@ import java.util.stream.Stream;
 
 /** Gives an upload's base its place in the table's {@link Lineage}. */
 record Succession(Node node, History history, Draft draft, Upload upload, Prepared work) {
-    Base baseWith(Base.Live content, ColumnHistory.Step renames) {
-        Base next = next(content).with(deliveries()).with(standing());
-        // Each step is a new file's, so these reach back to every version whose rows are owed.
-        int owedSteps = node.settings().pastUploads() + 1;
-        return next.with(next.lineage().with(next.lineage().columns().after(renames, owedSteps)));
+    Base baseWith(Base.Live content) {
+        return next(content).with(deliveries()).with(standing());
     }
 
     private Deliveries deliveries() {
@@ -48,27 +44,22 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
     private Standing standing() {
         Table table = work.table();
         Replacement replacement = work.replacement();
-        Standing fitted = !table.exists()
-                ? table.standing()
-                : table.standing()
-                        .withCells(replacement.schema().cellsIn(table.schema().renamed(replacement.renames())));
+        Standing was = table.standing();
         Merged merged = replacement.merged();
         MetMerges met = replacement.overlaid().merges();
         if (merged != null) {
             SteadyClock.Reading now = node.clock().read();
             // So that no merge lapses early, its hours begin at the latest that the time may be.
-            return fitted.merged(merged.stamps(), now.millis() + now.doubtMillis(), merged.opening());
+            return was.merged(merged.stamps(), now.millis() + now.doubtMillis(), merged.opening());
         }
         if (upload.plan() instanceof UploadPlan.Restore) {
-            return upload.kind() == Upload.Kind.COLUMNS
-                    ? fitted
-                    : fitted.restored(met.restored()).and(met.stamps());
+            return was.restored(met.restored()).and(met.stamps());
         }
         MergeTerms terms = upload.mergeTerms();
         if (met.givesUp()) {
-            return fitted.with(fitted.after(terms.baseMillis())).endedThrough(terms.baseMillis());
+            return was.with(was.after(terms.baseMillis())).endedThrough(terms.baseMillis());
         }
-        Standing next = fitted.and(met.stamps()).endedThrough(terms.lapsedMillis());
+        Standing next = was.and(met.stamps()).endedThrough(terms.lapsedMillis());
         return next.runs().isEmpty() || next.meetsFiles() || keepsOrder(next) ? next : next.with(List.of());
     }
 
@@ -91,17 +82,7 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
             return draft.nextBase(content).with(was.began(tenure(version, 1)).merged(version, traces));
         }
         long expiredBefore = Horizon.of(node.catalog()).history().expiredBefore();
-        if (upload.kind() == Upload.Kind.COLUMNS) {
-            int count = content.schema().cellCount() - table.schema().cellCount();
-            return table.base()
-                    .carryOn(version, draft.revision(), content, expiredBefore)
-                    .with(was.with(was.columns()
-                            .widened(
-                                    content.schema(),
-                                    count,
-                                    version,
-                                    was.trail().merges())));
-        }
+
         if (merged != null || work.isRepeat()) {
             return table.base()
                     .carryOn(version, draft.revision(), content, expiredBefore)

@@ -21,6 +21,7 @@ import almanac.format.cells.KeyKind;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Kept;
 import almanac.format.snapshot.Snapshot;
@@ -65,6 +66,7 @@ final class TableOperations {
                 draft.onceAlone(request, () -> create(request, schema));
             case Operation.DropTable(Request request) -> draft.onceAlone(request, () -> drop(request));
             case Operation.Configure configure -> draft.onceAlone(configure.request(), () -> configure(configure));
+            case Operation.ChangeColumns change -> new ColumnOperations(node, draft, placement).change(change);
             case Operation.NoteSync noting -> draft.onceAlone(noting.request(), () -> noteSync(noting));
             case Operation.OpenUpload open -> uploads.open(open.upload(), open.file());
             case Operation.CommitUpload commit -> uploads.commit(commit);
@@ -101,12 +103,11 @@ final class TableOperations {
             throw draft.name().notFound();
         }
         node.catalog().awaitRevision(draft.generation());
-        byte[] settings =
-                Placement.FAMILY.encoder().apply(node.placement(draft.name()).heldBy(List.of()));
-        draft.replace(
-                Commit.Kind.DROP,
-                request,
-                draft.nextBase(new Base.Dropped(settings)).keeping(history.kept(table), table.base()));
+        ColumnSuccession columns = ColumnSuccession.of(draft, placement, null, false);
+        Placement had = DraftPlacement.withRules(node.placement(draft.name()), columns.rules());
+        Base.Dropped dropped = new Base.Dropped(Placement.FAMILY.encoder().apply(had.heldBy(List.of())));
+        Base base = draft.nextBase(dropped).keeping(history.kept(table), table.base());
+        draft.replace(Commit.Kind.DROP, request, columns.applyTo(base, ColumnHistory.Cause.FILE, 0));
         placement.remove();
         return new Outcome.Committed(draft.table().version());
     }

@@ -20,9 +20,8 @@ record UploadNews(Node node, Draft draft) {
     /** A dry run is a read, and a digest that is offered in place of a file is only a question. */
     void ended(Upload upload, Outcome.Ended end) {
         Problem problem = end.problem();
-        if (!upload.plan().commits()
-                || upload.kind() == Upload.Kind.COLUMNS
-                || (problem != null && problem.code() == ErrorCode.FILE_UNKNOWN)) {
+        if (!upload.plan().commits() || (problem != null && problem.code() == ErrorCode.FILE_UNKNOWN)) {
+
             return;
         }
         Remembered stored = draft.outcome(key());

@@ -33,8 +33,8 @@ import almanac.engine.rebase.Rebaser;
 import almanac.engine.rebase.Replacement;
 import almanac.engine.rebase.SupersededException;
 import almanac.engine.rebase.TooWideException;
+import almanac.format.cells.ColumnChange;
 import almanac.format.cells.Key;
-import almanac.format.cells.Rename;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
@@ -210,9 +210,7 @@ final class UploadOperations {
 
     /** An attempt that was cut short has bound its base to the key, whichever way the file comes next. A sync names that of its failed pass. */
     private long baseFor(Upload asked, @Nullable Remembered earlier) {
-        long own = earlier != null
-                        && earlier.outcome() instanceof Outcome.Opened cutShort
-                        && asked.kind() != Upload.Kind.COLUMNS
+        long own = earlier != null && earlier.outcome() instanceof Outcome.Opened cutShort
                 ? cutShort.base()
                 : table.version();
         RuleOptions rule = asked.options().ruleOptions();
@@ -298,16 +296,17 @@ final class UploadOperations {
         Upload upload = commit.upload();
         Prepared work;
         // A committer that is new to the table may know only of a version before the one that the upload has met.
-        if (table.widenedAt() > commit.rebased().through()
-                || table.version() < commit.rebased().through()) {
+        if (table.version() < commit.rebased().through()) {
             return new Outcome.Behind();
         }
         try {
-            check(upload, commit.replacement());
+            authorize(upload);
+            upload.checks().check(table);
             Prepared sent = asSent(commit);
             if (sent == null || isFarBehind(sent)) {
                 return new Outcome.Behind();
             }
+            check(upload, commit.replacement());
             work = catchUp(wouldCrossReplace(sent.replacement()) ? sent.asDifference() : sent);
             checkGuards(upload, work.replacement());
         } catch (AlmanacException e) {
@@ -416,59 +415,35 @@ final class UploadOperations {
         boolean restores = upload.plan() instanceof UploadPlan.Restore;
         Replacement replacement = work.replacement();
         Rebased rebased = work.rebased();
-        Base.Live content = rebased.contentOf(table, replacement);
-        ColumnHistory.Step renames = new ColumnHistory.Step(draft.nextVersion(), renamesOf(upload, replacement));
+        ColumnSuccession columns = ColumnSuccession.of(draft, placement, replacement.columns(), restores);
+        Base.Live content = rebased.contentOf(table, replacement).with(columns.columns());
+        Base base = new Succession(node, history, draft, upload, work)
+                .baseWith(
+                        restores ? content : content.uploadedAt(node.scheduler().wallMillis()));
         draft.replace(
-                upload.kind() == Upload.Kind.COLUMNS
-                        ? Commit.Kind.COLUMNS
-                        : restores ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
+                restores ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
                 upload.request(),
                 upload.id(),
                 UploadResult.rowsOf(upload, replacement),
                 replacement.knownChanges(),
-                detailsOf(upload, replacement),
-                new Succession(node, history, draft, upload, work)
-                        .baseWith(
-                                restores
-                                        ? content
-                                        : content.uploadedAt(node.scheduler().wallMillis()),
-                                renames),
+                new Commit.Details(
+                        upload.action(), Objects.requireNonNullElse(upload.restored(), 0L), ColumnChange.NONE),
+                columns.applyTo(base, ColumnHistory.Cause.FILE, upload.id()),
                 rebased.editsOver(table, replacement));
         if (restores) {
             draft.changeDeadlines(Deadlines::restored);
         }
         if (restores && table.base().content() instanceof Base.Dropped dropped && dropped.settings().length > 0) {
-            placement.bringBack(dropped, content.file().shards(), renames, upload.restored());
+            placement.bringBack(dropped, content.file().shards(), columns.rules(), upload.restored());
         } else {
             placement.showFile(
-                    content.file().shards(), renames, upload.options().rangesOf(content.schema()), upload.restored());
+                    content.file().shards(),
+                    columns.rules(),
+                    upload.options().rangesOf(replacement.schema()),
+                    upload.restored());
         }
         UploadResult result = UploadResult.of(upload, draft.table().version(), work, null, history);
         return result.end(Upload.State.COMMITTED, work, digest);
-    }
-
-    private Commit.Details detailsOf(Upload upload, Replacement replacement) {
-        if (upload.kind() != Upload.Kind.COLUMNS) {
-            return new Commit.Details(upload.action(), Objects.requireNonNullElse(upload.restored(), 0L), List.of());
-        }
-        List<String> added = replacement.schema().columns().stream()
-                .filter(name -> !table.schema().columns().contains(name))
-                .toList();
-        return new Commit.Details(upload.action(), 0, added);
-    }
-
-    /** A restore or an undo also brings resting columns back, whose rules must follow. */
-    private List<Rename> renamesOf(Upload upload, Replacement replacement) {
-        Long restored = upload.restored();
-        ColumnHistory columns = table.lineage().columns();
-        return restored == null || restored == 0 || !columns.hasRenamesAfter(restored)
-                ? replacement.renames()
-                : columns.withResting(
-                        replacement.renames(),
-                        restored,
-                        table.exists() ? table.schema().columns() : List.of(),
-                        replacement.schema(),
-                        placement.ruled());
     }
 
     /**
@@ -478,8 +453,7 @@ final class UploadOperations {
     private @Nullable Replacement comparedWithLastFile(Upload upload, Replacement built) {
         FileLayer last = table.base().file();
         if (built.file().rows() != last.rows()
-                || !built.renames().isEmpty()
-                || !built.schema().equals(table.base().schema())) {
+                || !built.columns().equals(table.base().columns())) {
             return built;
         }
         if (last.files().size() != 1

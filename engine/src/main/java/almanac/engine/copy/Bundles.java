@@ -216,7 +216,8 @@ record Bundles(CopyFiles from) {
         List<OpenLayer> open = named.stream()
                 .map(layer -> OpenLayer.of(layer, file -> requireNonNull(files.get(file))))
                 .toList();
-        TableView view = from.ranges().complete(new TableView(version, base::schema, hash, open, rows), null);
+        TableView view =
+                from.ranges().complete(new TableView(version, base::schema, base.projection, hash, open, rows), null);
         return from.loaded(generation, view, base, new HeldFiles(named, open));
     }
 }

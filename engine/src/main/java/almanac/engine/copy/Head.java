@@ -24,6 +24,9 @@ public final class Head {
     /** Whether the fields below are all that it takes to find a key. Otherwise that takes the view. */
     public final boolean isDirect;
 
+    /** Whether its rows are shown as they are stored. Otherwise that takes the view's projection. */
+    public final boolean isPlain;
+
     public final KeyHash hash;
     public final @Nullable KeyedFile base;
     public final OpenLayer[] runs;
@@ -66,6 +69,7 @@ public final class Head {
         shape = loaded.base().shape;
         version = view.version();
         isDirect = shape != null && shape.schema.match() != KeyKind.Match.CIDR && view.isKeyed();
+        isPlain = view.projection().isNone();
         hash = view.hash();
         base = view.onlyBaseFile();
         runs = view.runs();

@@ -9,6 +9,7 @@ import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.KeyKind;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.snapshot.Base;
@@ -56,6 +57,7 @@ final class HeldBase {
     final long version;
     final long heapBytes;
     final KeyKind.Match match;
+    final Projection projection;
 
     /** Null if the columns would take much of the heap. */
     final @Nullable Shape shape;
@@ -78,6 +80,7 @@ final class HeldBase {
         this.shape = shape;
         this.version = decoded.version();
         this.match = requireNonNull(decoded.schema()).match();
+        this.projection = requireNonNull(decoded.columns()).projection();
         this.file = file;
         this.heapBytes = heapBytes;
         this.decodedBytes = decodedBytes;

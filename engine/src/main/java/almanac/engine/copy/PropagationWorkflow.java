@@ -338,7 +338,7 @@ final class PropagationWorkflow {
             List<OpenLayer> open,
             @Nullable IndexedRows rows,
             HeldFiles.Overlap overlap) {
-        TableView view = new TableView(version, base::schema, hash, open, rows);
+        TableView view = new TableView(version, base::schema, base.projection, hash, open, rows);
         return new Next(base, view, new HeldFiles(layers, overlap.names(), open), overlap.others());
     }
 

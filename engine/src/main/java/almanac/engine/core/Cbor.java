@@ -2,6 +2,7 @@ package almanac.engine.core;
 
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import almanac.format.cells.Columns;
 import almanac.format.cells.KeyKind;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
@@ -62,6 +63,7 @@ public final class Cbor {
             .addModule(binary(StripeSet.class, StripeSet::encode, StripeSet::decode))
             .addModule(binary(Keys.class, Keys::encode, Keys::decode))
             .addModule(binary(Rows.class, Rows::encode, Rows::decode))
+            .addModule(binary(Columns.class, Columns::encode, Columns::decode))
             .addModule(binary(Run.class, Run::encode, Run::decode))
             .build();
 

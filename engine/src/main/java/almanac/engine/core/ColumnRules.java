@@ -1,16 +1,14 @@
 package almanac.engine.core;
 
 import almanac.format.cells.Names;
-import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
-import almanac.format.snapshot.ColumnHistory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** A table's rules, by the names of their columns. Those of a column that the table has lost rest until it returns. */
+/** A table's rules, by the names of their columns. Those from release 0.3.0 may include one of a removed column, until the columns next change. */
 public record ColumnRules(Map<String, ColumnRule> byColumn) {
     public static final ColumnRules NONE = new ColumnRules(Map.of());
 
@@ -39,34 +37,15 @@ public record ColumnRules(Map<String, ColumnRule> byColumn) {
         return new ColumnRules(fitted);
     }
 
-    /** After a commit's renames. The rule that rested under a name which they take is kept for its own column too, which may come back. */
-    public ColumnRules after(ColumnHistory.Step step) {
-        Map<String, ColumnRule> next = new TreeMap<>(renamed(step.renames()).byColumn);
-        Names ruled = ruled();
-        for (Rename displaced : step.displaced()) {
-            among(ruled, displaced.from()).map(byColumn::get).ifPresent(rule -> next.put(displaced.to(), rule));
-        }
+    /** Given the columns' names by id, as these rules have them and from now on. Those of any other column are left out. */
+    public ColumnRules moved(Map<Long, String> from, Map<Long, String> to) {
+        Names ruled = Names.of(List.copyOf(byColumn.keySet()));
+        Map<String, ColumnRule> next = new TreeMap<>();
+        to.forEach((id, name) -> Optional.ofNullable(from.get(id))
+                .map(ruled::find)
+                .filter(at -> at >= 0)
+                .map(at -> byColumn.get(ruled.get(at)))
+                .ifPresent(rule -> next.put(name, rule)));
         return new ColumnRules(next);
-    }
-
-    /** The renames happen together. A column that brings a rule displaces one that rests under its new name. */
-    public ColumnRules renamed(List<Rename> renames) {
-        Map<String, ColumnRule> next = new TreeMap<>(byColumn);
-        Map<String, ColumnRule> moved = new TreeMap<>();
-        Names ruled = ruled();
-        for (Rename rename : renames) {
-            among(ruled, rename.from()).map(next::remove).ifPresent(rule -> moved.put(rename.to(), rule));
-        }
-        moved.keySet().forEach(name -> among(ruled, name).ifPresent(next::remove));
-        next.putAll(moved);
-        return new ColumnRules(next);
-    }
-
-    private Names ruled() {
-        return Names.of(List.copyOf(byColumn.keySet()));
-    }
-
-    private static Optional<String> among(Names names, String column) {
-        return Optional.of(names.find(column)).filter(at -> at >= 0).map(names::get);
     }
 }

@@ -7,6 +7,9 @@ public final class Limits {
     public static final int ROW_BYTES = 1 << 20;
 
     public static final int COLUMNS = 500;
+    /** With the removed ones whose cells a table's rows still hold. */
+    public static final int STORED_COLUMNS = 2 * COLUMNS;
+
     public static final int COLUMN_NAME_BYTES = 1 << 10;
     public static final int KEYS_PER_LOOKUP = 10_000;
     public static final int EDITS_PER_BATCH = 10_000;

@@ -219,7 +219,7 @@ final class TableFeed extends Feed {
         if (RowChanges.showsEditsSince(now, version)) {
             return feeds.scheduler.favouring(() -> rows.editedSince(version));
         }
-        if (before == null || !before.table().schema().equals(now.schema())) {
+        if (before == null || !now.columnsOf(before.table()).showsSameAs(now.columns())) {
             return null;
         }
         return (to.bytes() <= node.sizes().sliceBytes() ? feeds.smallComparisons : feeds.largeComparisons)

@@ -217,7 +217,8 @@ final class ChangeReader {
             for (Map.Entry<Key, Value> entry : entries.subList(0, fileRows.count())) {
                 String key = entry.getKey().text();
                 boolean partial = !hasFile && entry.getValue().needsFile();
-                byte[] cells = entry.getValue().cellsOver(fileRows.rows().get(entry.getKey()));
+                byte[] cells = of.projection()
+                        .shownIfAny(entry.getValue().cellsOver(fileRows.rows().get(entry.getKey())));
                 Map<String, String> row = counted(of, entry.getKey(), cells);
                 changes.add(
                         partial
@@ -239,7 +240,7 @@ final class ChangeReader {
     /** With only the cells that an entry's last version wrote, or no row if that only cleared the key. */
     private static Reads.Change partial(Table of, String key, Value value) {
         Schema schema = of.schema();
-        Entry entry = value.entry(schema.cellCount(), null);
+        Entry entry = value.entry(of.columns().storedCells(), null).shown(of.columns());
         List<String> names = schema.cellNames();
         Map<String, String> cells = new LinkedHashMap<>();
         for (int cell = 0; cell < names.size(); cell++) {

@@ -43,7 +43,7 @@ public final class ClearedKeys {
             Set<Key> keys = new HashSet<>();
             for (int index = 0; index < cleared.count(); index++) {
                 Value noted = notes.get(index);
-                if (noted == null || !isNeeded.test(noted, table.schema().cellCount())) {
+                if (noted == null || !isNeeded.test(noted, table.columns().storedCells())) {
                     keys.add(cleared.key(index));
                 }
             }

@@ -56,7 +56,7 @@ public final class EditTags {
         Map<Key, Value> notes =
                 new HashMap<>(reader.find(Run.layers(table.base().notes()), keys, lane));
         notes.values()
-                .removeIf(noted -> !Notes.areOfErasedRow(noted, table.schema().cellCount()));
+                .removeIf(noted -> !Notes.areOfErasedRow(noted, table.columns().storedCells()));
         return notes.keySet();
     }
 

@@ -10,8 +10,8 @@ import almanac.engine.storage.LayerReader;
 import almanac.engine.storage.Portions;
 import almanac.format.cells.Key;
 import almanac.format.cells.KeyKind;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Row;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.EntryTags;
 import almanac.format.keyed.Layer;
@@ -147,7 +147,7 @@ final class HeldEdits {
     private boolean advance(MergeCursor at) {
         while (at.next()) {
             if (walksNotes
-                    ? Notes.mayShowClash(at.value(), table.schema().cellCount())
+                    ? Notes.mayShowClash(at.value(), table.columns().storedCells())
                     : !at.value().holdsNothing()) {
                 return true;
             }
@@ -160,8 +160,9 @@ final class HeldEdits {
         Map<Key, Value> entries = layers.find(Run.layers(table.snapshot().edits()), keys, Lane.PROMPT);
         Map<Key, Value> notes = layers.find(Run.layers(table.base().notes()), keys, Lane.PROMPT);
         Map<Key, byte[]> fileRows = node.fileRows().find(layers, FileRows.Source.of(name, table), keys, Lane.PROMPT);
-        Schema schema = table.schema();
-        List<String> names = schema.cellNames();
+        List<String> names = table.schema().cellNames();
+        int storedCells = table.columns().storedCells();
+        Projection projection = table.projection();
         List<Reads.HeldEdit> held = new ArrayList<>();
         for (Key key : keys) {
             // Keys of one hash stay on one page.
@@ -171,22 +172,24 @@ final class HeldEdits {
             }
             lastHash = key.hash();
             Value stored = entries.get(key);
-            Row file = Row.decode(fileRows.get(key), names.size());
-            Entry entry = stored == null ? Entry.clear(0, names.size()) : stored.entry(names.size(), file);
-            boolean clash = Notes.showClash(notes.get(key), table.base().presumed(), entry, file);
-            if (onlyClashes ? clash : entry.holdsAnything()) {
+            Row file = Row.decode(fileRows.get(key), storedCells);
+            Entry entry = stored == null ? Entry.clear(0, storedCells) : stored.entry(storedCells, file);
+            Entry shown = entry.shown(table.columns());
+            boolean clash = Notes.showClash(notes.get(key), table.base().presumed(), entry, file, projection);
+            // The edit of a removed column may be all that keeps a row.
+            if (onlyClashes ? clash : shown.holdsAnything() || (file == null && entry.isWhole())) {
                 List<String> columns = IntStream.range(0, names.size())
-                        .filter(cell -> entry.holds(cell) && !isKeyOfPut(entry, cell))
+                        .filter(cell -> shown.holds(cell) && !isKeyOfPut(entry, cell))
                         .mapToObj(names::get)
                         .toList();
                 held.add(new Reads.HeldEdit(
                         key.text(),
-                        named(key, entry.over(file)),
-                        named(key, file),
+                        named(key, projection.shownIfAny(entry.over(file))),
+                        named(key, projection.shownIfAny(file)),
                         columns,
                         entry.presence() == Entry.Presence.PRESENT,
                         clash,
-                        Notes.showAgreement(notes.get(key), table.base().presumed(), entry, file),
+                        Notes.showAgreement(notes.get(key), table.base().presumed(), entry, file, projection),
                         entry.version(),
                         EntryTags.decode(entry.tags())));
             }

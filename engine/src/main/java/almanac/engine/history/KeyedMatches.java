@@ -41,7 +41,7 @@ final class KeyedMatches {
         this.table = table;
         this.filter = filter;
         this.portions = portions;
-        blankRow = Cells.encode(Collections.nCopies(table.schema().cellCount(), ""));
+        blankRow = Cells.encode(Collections.nCopies(table.columns().storedCells(), ""));
     }
 
     /** Its cursor is the hash at which the next page starts. */
@@ -58,11 +58,12 @@ final class KeyedMatches {
         boolean hasRowFiles = table.base().file().hasRowFiles();
         while (at.next()) {
             if (at.hasRow()
-                    ? filter.matches(at.key().bytes(), at.cells())
+                    ? filter.matches(at.key().bytes(), shown(at.cells()))
                     : hasRowFiles
                             && at.leavesRowToRowFiles()
                             && filter.meetsAny(
-                                    at.key().bytes(), requireNonNull(at.value().cellsOver(blankRow)))) {
+                                    at.key().bytes(),
+                                    shown(requireNonNull(at.value().cellsOver(blankRow))))) {
                 return true;
             }
         }
@@ -70,7 +71,11 @@ final class KeyedMatches {
     }
 
     private Found found(MergeCursor at) {
-        return at.hasRow() ? new Found(at.key(), at.cells(), null) : new Found(at.key(), blankRow, at.value());
+        return at.hasRow() ? new Found(at.key(), shown(at.cells()), null) : new Found(at.key(), blankRow, at.value());
+    }
+
+    private byte[] shown(byte[] stored) {
+        return table.projection().shown(stored);
     }
 
     private List<Found> overRowFiles(List<Found> candidates, RowFilter matching) {
@@ -91,8 +96,8 @@ final class KeyedMatches {
                 byte[] inFile = some.rows().get(each.key());
                 if (each.patch() == null) {
                     matches.add(each);
-                } else if (inFile != null && !matching.matches(each.key().bytes(), inFile)) {
-                    byte[] cells = requireNonNull(each.patch().cellsOver(inFile));
+                } else if (inFile != null && !matching.matches(each.key().bytes(), shown(inFile))) {
+                    byte[] cells = shown(requireNonNull(each.patch().cellsOver(inFile)));
                     if (matching.matches(each.key().bytes(), cells)) {
                         matches.add(new Found(each.key(), cells, null));
                     }

@@ -82,6 +82,7 @@ public final class KeyedRows {
         Map<Key, byte[]> rows =
                 new HashMap<>(node.fileRows().find(reader, FileRows.Source.of(name, table), keys, Lane.PROMPT));
         edits.forEach((key, edit) -> rows.compute(key, (_, file) -> edit.cellsOver(file)));
+        rows.replaceAll((_, stored) -> table.projection().shown(stored));
         return rows;
     }
 }

@@ -6,6 +6,7 @@ import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.RowFileWindows;
 import almanac.format.cells.Keys;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Rows;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Layer;
@@ -68,7 +69,8 @@ public final class OpenTable {
         int file = (int) (place >>> Integer.SIZE);
         if (file < rowFiles().size()) {
             StoredRows.Window window = window(rowFiles().get(file), (int) place);
-            T made = node.compute(() -> work.apply(TableScan.shown(window, view, partBytes())));
+            T made = node.compute(
+                    () -> work.apply(TableScan.shown(window, view, partBytes()).shown(table.projection())));
             return new Part<>(
                     made,
                     window.nextPlace() == 0
@@ -76,15 +78,21 @@ public final class OpenTable {
                             : (long) file << Integer.SIZE | window.nextPlace());
         }
         Slice slice = new Slice(Slice.bitsFor(layers, partBytes()), (int) place);
-        return new Part<>(read(layers, slice, at -> work.apply(at.rows())), slice.isLast() ? END : place + 1);
+        return new Part<>(
+                read(layers, slice, at -> work.apply(at.rows().shown(table.projection()))),
+                slice.isLast() ? END : place + 1);
     }
 
     /** The rows of as many of the first stored keys as have a few megabytes. */
     Rows lookupFirst(Keys keys) {
         Rows few = keys.count() <= SMALL_KEYS && !view.isMapped() ? view.lookup(keys, SMALL_BYTES) : null;
-        return few != null
+        Rows stored = few != null
                 ? few
                 : node.fileRows().lookupFirst(name, view, keys, node.sizes().sliceBytes(), mayOpenRows);
+        Projection projection = table.projection();
+        return few != null || projection.isNone()
+                ? projection.shown(stored)
+                : node.compute(() -> projection.shown(stored));
     }
 
     /** Its keyed files, newest first. */

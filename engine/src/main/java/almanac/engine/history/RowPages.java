@@ -259,10 +259,11 @@ final class RowPages {
                             reader.find(table.base().file().layers(), keys.subList(0, count), Lane.PROMPT)));
             for (; row < from + over.count() && !isFull(); row++) {
                 Key key = keys.get(row - from);
-                byte[] cells = Overlay.shown(
-                        batch.at(row).value(),
-                        over.rows().entries().get(key),
-                        over.rows().differences().containsKey(key));
+                byte[] cells = table.projection()
+                        .shownIfAny(Overlay.shown(
+                                batch.at(row).value(),
+                                over.rows().entries().get(key),
+                                over.rows().differences().containsKey(key)));
                 boolean shows = cells != null && (filter == null || filter.matches(key.bytes(), cells));
                 hidden += shows ? 0 : 1;
                 if (cells != null && shows && pass(key.hash())) {
@@ -286,14 +287,19 @@ final class RowPages {
         Encoder records = new Encoder();
         window.rows().forEach(at -> {
             while (at.next()) {
-                if (filter == null
-                        || filter.matches(
-                                at.array(), Span.of(at.keyStart(), at.keyLength()), at.array(), at.valueStart())) {
+                if (filter == null || matches(at, filter)) {
                     at.copyTo(records);
                 }
             }
         });
         return RecordBatch.of(Records.of(records), table.hash());
+    }
+
+    private boolean matches(Records at, RowFilter wanted) {
+        long key = Span.of(at.keyStart(), at.keyLength());
+        return table.columns().isPlain()
+                ? wanted.matches(at.array(), key, at.array(), at.valueStart())
+                : wanted.matches(at.array(), key, table.projection().shown(at.value()), 0);
     }
 
     private boolean isFull() {

@@ -6,8 +6,9 @@ import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.RowFileWindows;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Encoder;
+import almanac.format.cells.Columns;
 import almanac.format.cells.KeyHash;
-import almanac.format.cells.Schema;
+import almanac.format.cells.Projection;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.MergeCursor;
@@ -37,13 +38,21 @@ public final class TableScan implements AutoCloseable {
     private final Node node;
     private final List<Layer> layers;
     private final KeyHash hash;
+    private final Projection projection;
     private final Deque<FileRef> rowFiles;
     private final Iterator<Slice> slices;
     private final LocalTables.@Nullable Local over;
     private @Nullable RowFileWindows windows;
     private int place;
 
-    public TableScan(Node node, LocalTables local, Schema schema, KeyHash hash, RowStack stack) {
+    /** Of the rows as the table shows them. */
+    public TableScan(Node node, LocalTables local, Columns columns, KeyHash hash, RowStack stack) {
+        this(node, local, columns, columns.projection(), hash, stack);
+    }
+
+    private TableScan(
+            Node node, LocalTables local, Columns columns, Projection projection, KeyHash hash, RowStack stack) {
+        this.projection = projection;
         this.node = node;
         this.layers = stack.layers();
         this.hash = hash;
@@ -51,11 +60,16 @@ public final class TableScan implements AutoCloseable {
         this.slices = Slice.ALL
                 .split(Slice.bitsFor(layers, node.sizes().sliceBytes()))
                 .iterator();
-        this.over = rowFiles.isEmpty() ? null : local.open(schema, hash, RowStack.keyed(layers));
+        this.over = rowFiles.isEmpty() ? null : local.open(columns, hash, RowStack.keyed(layers));
     }
 
     public static TableScan of(Node node, LocalTables local, Table table) {
-        return new TableScan(node, local, table.schema(), table.hash(), table.stack());
+        return new TableScan(node, local, table.columns(), table.hash(), table.stack());
+    }
+
+    /** Of the rows as they are stored. */
+    public static TableScan ofStored(Node node, LocalTables local, Columns columns, KeyHash hash, RowStack stack) {
+        return new TableScan(node, local, columns, Projection.NONE, hash, stack);
     }
 
     public boolean hasNext() {
@@ -68,7 +82,7 @@ public final class TableScan implements AutoCloseable {
             Slice slice = slices.next();
             return node.scheduler().spawn(() -> {
                 MergeCursor cursor = node.layers().open(layers, hash, slice, Lane.BULK);
-                return node.compute(() -> work.apply(cursor.rows()));
+                return node.compute(() -> work.apply(cursor.rows().shown(projection)));
             });
         }
         if (windows == null) {
@@ -82,7 +96,9 @@ public final class TableScan implements AutoCloseable {
         }
         LocalTables.Local local = over;
         int sliceBytes = node.sizes().sliceBytes();
-        return node.scheduler().spawn(() -> local.compute(() -> work.apply(shown(window, local.view(), sliceBytes))));
+        return node.scheduler()
+                .spawn(() -> local.compute(
+                        () -> work.apply(shown(window, local.view(), sliceBytes).shown(projection))));
     }
 
     /** What the view's keyed files let show of a window with about so many bytes. Any thread. */

@@ -57,7 +57,9 @@ final class UploadedRows {
         try {
             Table before = history.at(name, commit.links().getFirst().version());
             Table after = history.at(name, commit.version());
-            if (!before.exists() || !before.schema().equals(after.schema()) || surelyDifferInTooMany(before, after)) {
+            if (!before.exists()
+                    || !after.columnsOf(before).showsSameAs(after.columns())
+                    || surelyDifferInTooMany(before, after)) {
                 return null;
             }
             Id id = new Id(name, commit.version());
@@ -128,7 +130,7 @@ final class UploadedRows {
     }
 
     private LocalTables.Local open(Table table) {
-        return local.open(table.schema(), table.hash(), table.stack(), StripeSet.NONE);
+        return local.open(table.columns(), table.hash(), table.stack(), StripeSet.NONE);
     }
 
     private Optional<Keys> remember(Id id, Optional<Keys> keys) {

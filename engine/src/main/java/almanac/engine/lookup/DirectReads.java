@@ -10,8 +10,10 @@ import almanac.engine.port.DiskWaits;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.KeyKind;
+import almanac.format.cells.Projection;
 import almanac.format.keyed.FileLayout;
 import almanac.format.view.MixedProbe;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,11 @@ final class DirectReads {
     /** The stored form of a key that isn't one exact column. */
     private final Encoder stored = new Encoder(32);
 
+    /** For each key in the probe, what turns its stored row into the shown one, if that takes anything. Null until one does. */
+    private @Nullable Projection @Nullable [] projections;
+
+    private boolean hasProjections;
+    private final int keysAtOnce;
     private boolean hasMappedKeys;
     private boolean mayReadMapped;
 
@@ -40,6 +47,7 @@ final class DirectReads {
         this.copies = copies;
         this.mapped = mapped;
         this.givenUp = givenUp;
+        this.keysAtOnce = keysAtOnce;
         probe = new MixedProbe(keysAtOnce);
     }
 
@@ -63,6 +71,11 @@ final class DirectReads {
         KeyKind kind = requireNonNull(head.shape).kind;
         for (int key = firstKey, start = queries.keyStart(firstKey); key < endKey; start = ends[key++]) {
             hasMappedKeys |= head.isMapped;
+            if (!head.isPlain) {
+                projections = projections != null ? projections : new Projection[keysAtOnce];
+                projections[probe.count()] = head.view.projection();
+                hasProjections = true;
+            }
             if (kind != null) {
                 kind.writeStored(text, start, ends[key], stored.cutTo(0));
             }
@@ -95,6 +108,9 @@ final class DirectReads {
             for (int left = done; left < count; left++) {
                 givenUp.set(queries.queryOf(probe.key(left)));
             }
+            if (hasProjections) {
+                project(queries, done);
+            }
             probe.clear();
             hasMappedKeys = false;
             decidedNanos = 0;
@@ -102,5 +118,19 @@ final class DirectReads {
         if (disk != null) {
             mapped.noteRead(disk, startNanos, count);
         }
+    }
+
+    /** The rows of the probe's first so many keys. */
+    private void project(Queries queries, int count) {
+        @Nullable Projection[] all = requireNonNull(projections);
+        for (int place = 0; place < count; place++) {
+            Projection projection = all[place];
+            if (projection != null) {
+                int key = probe.key(place);
+                queries.spans[key] = queries.found.keepShown(queries.spans[key], projection);
+            }
+        }
+        Arrays.fill(all, null);
+        hasProjections = false;
     }
 }

@@ -54,8 +54,8 @@ record DeletedRows(FileLayer file, ErasedKeys erased, List<Run> notes) {
             RunBuffer sliceNotes = node.compute(() -> {
                 RunBuffer kept = new RunBuffer();
                 held.forEach((key, entry) -> {
-                    Value note =
-                            PurgedNotes.of(entry, noted.get(key), table.schema().cellCount(), inFile.get(key));
+                    Value note = PurgedNotes.of(
+                            entry, noted.get(key), table.columns().storedCells(), inFile.get(key));
                     if (note != null) {
                         kept.add(key, note);
                     }
@@ -104,7 +104,7 @@ record DeletedRows(FileLayer file, ErasedKeys erased, List<Run> notes) {
                     // Another purge has come first.
                     return null;
                 }
-                rows.add(key, new Value(Layer.Kind.CHANGED, row));
+                rows.add(key, new Value(Layer.Kind.CHANGED, table.projection().erased(row)));
                 bytes += key.bytes().length + row.length;
             }
         }
@@ -145,7 +145,7 @@ record DeletedRows(FileLayer file, ErasedKeys erased, List<Run> notes) {
                     Map<Key, byte[]> rows =
                             node.fileRows().find(FileRows.Source.of(name, table), batches.get(index), Lane.BULK);
                     rows.forEach((key, row) -> found.put(
-                            key, PurgedNotes.fingerprints(row, table.schema().cellCount())));
+                            key, PurgedNotes.fingerprints(row, table.columns().storedCells())));
                 }));
         return found;
     }

@@ -22,6 +22,7 @@ import almanac.engine.protocol.Writes;
 import almanac.engine.task.Permits;
 import almanac.format.cells.Key;
 import almanac.format.cells.KeyKind;
+import almanac.format.cells.Projection;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.FileSet;
 import almanac.format.keyed.MergeCursor;
@@ -40,8 +41,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,7 +90,7 @@ public final class Folds {
      * Saves the rows of {@code source}, a file in the table's columns, as a file without differences, and has the copies fetch
      * that. The claim owns its objects, and closing it ends the work. A small file stays inline.
      *
-     * @param isPurge whether a full store takes its objects
+     * @param isPurge whether a full store takes its objects, and the cells of removed columns are left out
      */
     public FileLayer rewrite(TableName name, Table table, FileLayer source, Claims.Held claim, boolean isPurge) {
         Settings.Sizes sizes = node.sizes();
@@ -102,6 +105,8 @@ public final class Folds {
                 : source.shards();
         Staging staging = new Staging(node, name, claim.guard(), _ -> planned);
         Packing packing = new Packing(table.hash());
+        Projection projection = table.projection();
+        UnaryOperator<byte[]> change = projection.isNone() ? null : isPurge ? projection::erased : projection::padded;
         RowSet rows;
         try (NumberedFile old = new NumberedFile(node, workshop.local(), name, table, source);
                 RowFileWriter writer = new RowFileWriter(
@@ -111,7 +116,7 @@ public final class Folds {
                         sizes.rowFileBytes(),
                         sizes.keyedBytes(),
                         file -> staging.offer(file, seed))) {
-            for (List<Piece> pieces : piecesOf(old, packing).stream()
+            for (List<Piece> pieces : piecesOf(old, packing, change).stream()
                     .gather(Gatherers.windowFixed(THREADS))
                     .toList()) {
                 if (!node.catalog().holds(claim.guard())) {
@@ -157,7 +162,7 @@ public final class Folds {
         return table.schema().match() == KeyKind.Match.CIDR ? 1 : new NextHolders(node, name).choose(bytes);
     }
 
-    private List<Piece> piecesOf(NumberedFile old, Packing packing) {
+    private List<Piece> piecesOf(NumberedFile old, Packing packing, @Nullable UnaryOperator<byte[]> change) {
         FileLayer source = old.file();
         List<Slice> slices =
                 Slice.ALL.split(Slice.bitsFor(source.layers(), node.sizes().sliceBytes()));
@@ -170,10 +175,10 @@ public final class Folds {
         IntStream.range(0, files.size())
                 .forEach(number -> pieces.add(new Piece(
                         (long) copies * files.get(number).length(),
-                        () -> old.rewrite(number, packing, _ -> true, isFirst))));
+                        () -> old.rewrite(number, packing, change, _ -> true, isFirst))));
         long keyedBytes = source.keyed().bytes() + Run.bytes(source.differences());
-        slices.forEach(
-                slice -> pieces.add(new Piece(keyedBytes / slices.size(), () -> unnumbered(old, slice, packing))));
+        slices.forEach(slice ->
+                pieces.add(new Piece(keyedBytes / slices.size(), () -> unnumbered(old, slice, packing, change))));
         return pieces;
     }
 
@@ -190,12 +195,14 @@ public final class Folds {
     }
 
     /** The rows of a slice whose keys no row file has. */
-    private static RowFile.Frames unnumbered(NumberedFile old, Slice slice, Packing packing) {
+    private static RowFile.Frames unnumbered(
+            NumberedFile old, Slice slice, Packing packing, @Nullable UnaryOperator<byte[]> change) {
         List<Key> keys = keysIn(old, slice);
         RowPacker packer = packing.packer();
         old.lookUp(keys, (index, cells, number) -> {
             if (number < 0) {
-                packer.add(keys.get(index).bytes(), requireNonNull(cells));
+                byte[] row = requireNonNull(cells);
+                packer.add(keys.get(index).bytes(), change == null ? row : change.apply(row));
             }
         });
         return old.local().compute(packer::take);

@@ -37,6 +37,7 @@ import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
+import almanac.format.keyed.Value;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
@@ -44,7 +45,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Purges a table: writes it anew without its deleted rows, and commits that without a history and without a new version.
+ * Purges a table: writes it anew without its deleted rows and the cells of its removed columns, and commits that without a history and without a new version.
  * The cleaner then erases all that the table wrote before. Edits go on meanwhile, and a row whose deletion
  * they clear stays. One that they delete is in the files just written, so it is left to the next purge. Tasks only.
  */
@@ -175,8 +176,10 @@ public final class Purges {
                 .freeingRoom();
         Purged runs = Purged.NOTHING.advance(node, name, table, () -> objects);
         DeletedRows first = DeletedRows.of(node, name, table, runs.edits(), objects);
+        boolean hidesCells =
+                !first.file().files().isEmpty() && table.projection().removesAny();
         DeletedRows deleted = first.in(
-                first.file().differences().isEmpty()
+                first.file().differences().isEmpty() && !hidesCells
                         ? kept(name, first.file())
                         : rewritten(name, table, first.file(), claim, objects));
         List<Base.Past> orders = earlierOrders(table, deleted, objects);
@@ -246,12 +249,14 @@ public final class Purges {
 
     /** The same file, with the rows that stand in these layers as its only difference. */
     private FileLayer withLast(FileLayer file, List<Layer> layers, Table table, ObjectWriter objects) {
-        Run last = Compactor.merge(
+        Run last = Compactor.map(
                 node,
                 layers,
                 table.hash(),
                 () -> objects,
-                (_, _) -> at -> !at.value().kind().deletes());
+                row -> row.kind().deletes()
+                        ? null
+                        : new Value(row.kind(), table.projection().erased(row.bytes())));
         return file.withDifferences(last.isEmpty() ? List.of() : List.of(last));
     }
 
@@ -290,7 +295,7 @@ public final class Purges {
         // No committer places the files of a base that is past.
         FileLayer file = withLast(deleted.file(), layers, table, objects)
                 .map(data -> data.address() instanceof Address.Inline ? objects.save(Address.Kind.RUN, data) : data);
-        Base base = new Base(was.version(), was.replacedAt(), Base.Live.of(table.schema(), file), List.of(), 0);
+        Base base = new Base(was.version(), was.replacedAt(), Base.Live.of(table.columns(), file), List.of(), 0);
         return objects.save(Address.Kind.RUN, base.encode());
     }
 

@@ -20,9 +20,11 @@ import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Replacement;
 import almanac.engine.storage.LocalTables;
 import almanac.format.cells.Cells;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.FileChanges;
+import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,43 +35,55 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file that is to be saved as edits, compared with the version that it was made from.
  *
- * @param schema its columns and key
  * @param rows its distinct keys
  * @param bytes about what its edits take in memory
  */
 public record ChangedExport(
-        Schema schema,
         HandEdits edits,
         long rows,
         long bytes,
         Preview preview,
         @Nullable SkippedLines skipped) {
     /** Throws the refusal, if there is one, that follows from the base and the file alone. Tasks only. */
-    public static ChangedExport of(Node node, LocalTables local, Upload upload, Replacement file, Charge charge) {
+    public static ChangedExport of(Node node, LocalTables local, Upload upload, Replacement sent, Charge charge) {
+        Schema schema = sent.schema();
+        FileLayer file = sent.file();
+        Columns columns;
         Gathered gathered;
         Preview preview;
         try (History.Pinned base = new History(node).pin(upload.table(), upload.base())) {
-            if (!base.table().schema().hasShapeOf(file.schema())) {
-                throw upload.columns()
-                        .mismatch(base.table().schema(), file.schema().columns());
+            Table exported = base.table();
+            if (!exported.schema().hasShapeOf(schema)) {
+                throw upload.columns().mismatch(exported.schema(), schema.columns());
             }
-            gathered = new Gathered(base.table().schema(), file.schema(), charge);
+            gathered = new Gathered(exported.schema(), schema, charge);
+            Replacement changed = Replacement.of(inOrderOf(schema, exported.columns()), file);
             preview = node.damage()
                     .explaining(
-                            upload.table(), () -> Comparison.of(node, local, base.table(), file, List.of(), gathered));
+                            upload.table(), () -> Comparison.of(node, local, exported, changed, List.of(), gathered));
+            columns = inOrderOf(schema, node.table(upload.table()).columnsOf(exported));
         }
         ChangedExport export = new ChangedExport(
-                file.schema(),
-                new HandEdits(gathered.columns, gathered.changes),
-                file.file().rows(),
+                new HandEdits(columns, gathered.changes),
+                file.rows(),
                 gathered.bytes + (long) HandEdits.CHANGE_BYTES * gathered.changes.size(),
                 preview,
-                file.skipped());
-        upload.checks().checkRows(export.baseRows(), preview.removed(), file.file());
+                sent.skipped());
+        upload.checks().checkRows(export.baseRows(), preview.removed(), file);
         gathered.checkLimits(preview);
         // The edits keep all of the table's files, and this node may still have what the store has lost.
         node.damage().requireSound(upload.table(), node.table(upload.table()).files());
         return export;
+    }
+
+    /** The file's columns, with the ids of their namesakes. */
+    private static Columns inOrderOf(Schema file, Columns exported) {
+        List<Long> ids = exported.ids();
+        return Columns.of(
+                file,
+                file.columns().stream()
+                        .map(name -> ids.get(Schema.indexOf(exported.schema().columns(), name)))
+                        .toList());
     }
 
     /** Those of the table's next version. Throws the refusal, if there is one. */
@@ -87,12 +101,19 @@ public record ChangedExport(
         return report.isEmpty()
                 ? end
                 : new Outcome.Ended(
-                        end.upload(), end.state(), end.base(), end.result(), null, digest, schema, List.of(report));
+                        end.upload(),
+                        end.state(),
+                        end.base(),
+                        end.result(),
+                        null,
+                        digest,
+                        edits.columns().schema(),
+                        List.of(report));
     }
 
     private HandEditing editing(Node node, Upload upload, Table table, EditTags tags) {
         upload.checks().check(table);
-        if (!table.schema().hasKeyOf(schema)) {
+        if (!table.columns().hasKeyOf(edits.columns())) {
             throw UploadChecks.conflict(table, "The table has another key column by now. Export it again.");
         }
         return new HandEditing(
@@ -101,7 +122,7 @@ public record ChangedExport(
                 table,
                 upload.base(),
                 edits,
-                upload.columns().rules(table),
+                upload.columns().rulesNow(table),
                 tags,
                 upload.request());
     }
@@ -157,7 +178,6 @@ public record ChangedExport(
         /** The changes are held as they are, and then as a message or as entries. */
         private static final int COPIES = 2;
 
-        final List<String> columns;
         final Charge charge;
 
         /** For each of the file's cells, its position in the base. */
@@ -167,12 +187,8 @@ public record ChangedExport(
         long bytes;
 
         Gathered(Schema base, Schema file, Charge charge) {
-            this.columns = file.cellNames();
             this.charge = charge;
-            List<String> own = base.cellNames();
-            this.sources = columns.stream()
-                    .mapToInt(column -> Schema.indexOf(own, column))
-                    .toArray();
+            this.sources = file.cellsIn(base);
         }
 
         @Override

@@ -93,7 +93,8 @@ public final class EditRights {
 
     /** An undo brings its own columns. */
     public static void checkColumns(Table current, Replacement replacement) {
-        if (!replacement.renames().isEmpty() || !current.schema().hasShapeOf(replacement.schema())) {
+        if (!current.columns().hasKeyOf(replacement.columns())
+                || !current.columns().names().equals(replacement.columns().names())) {
             throw lacking("change a table's columns");
         }
     }

@@ -32,7 +32,7 @@ public record ErasedKeys(List<Run> differences) {
         }
         List<Layer> entries = Run.layers(edits);
         SliceReader reader = node.slices(table.hash(), Nearby.NONE, lane);
-        int cellCount = table.schema().cellCount();
+        int cellCount = table.columns().storedCells();
         for (Slice slice : Slice.ALL.split(Slice.bitsFor(entries, node.sizes().sliceBytes()))) {
             KeyBatch followers = reader.walk(
                             entries,

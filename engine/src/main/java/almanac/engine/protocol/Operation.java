@@ -6,6 +6,7 @@ import almanac.engine.core.Request;
 import almanac.engine.port.PointerStore;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Replacement;
+import almanac.format.cells.ColumnChange;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
@@ -77,6 +78,16 @@ public sealed interface Operation {
             implements Operation {
         public static final int AUTO_SHARDS = 0;
     }
+
+    /**
+     * Adds, removes and renames columns, or takes such a change back.
+     *
+     * @param upload the id by which it is known, and can be undone
+     * @param change null if it takes back the one whose id is {@code undone}
+     */
+    @JsonTypeName("change-columns")
+    record ChangeColumns(
+            Request request, long upload, @Nullable ColumnChange change, long undone) implements Operation {}
 
     /** Replaces what {@code almanac sync} remembers, if that is still {@code previous}. It makes no version. */
     @JsonTypeName("note-sync")

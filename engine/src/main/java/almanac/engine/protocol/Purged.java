@@ -11,6 +11,7 @@ import almanac.engine.storage.FileRows;
 import almanac.engine.storage.Nearby;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Key;
+import almanac.format.keyed.EntryBytes;
 import almanac.format.keyed.EntryTags;
 import almanac.format.keyed.KeyBatch;
 import almanac.format.keyed.Layer;
@@ -77,9 +78,8 @@ public record Purged(
                 if (needless.contains(at.key())) {
                     dropped.accumulateAndGet(at.version(), Math::max);
                 } else if (at.version() > through) {
-                    out.add(
-                            at.key(),
-                            through > 0 ? at.value() : erased(table, at.value(), unexpiring.contains(at.key())));
+                    Value entry = EntryBytes.erased(at.value(), table.columns());
+                    out.add(at.key(), through > 0 ? entry : erased(table, entry, unexpiring.contains(at.key())));
                 }
             };
         });
@@ -122,7 +122,7 @@ public record Purged(
         EntryTags left = isDeletion && !erasesRow ? tags.withoutAuthor() : EntryTags.NONE;
         return left.equals(tags)
                 ? entry
-                : entry.entry(table.schema().cellCount(), null)
+                : entry.entry(table.columns().storedCells(), null)
                         .tagged(left.encode())
                         .encode();
     }

@@ -133,15 +133,19 @@ public record RuleOptions(
                 Boolean.TRUE.equals(allowLargeChange) || Boolean.TRUE.equals(review) ? EditPolicy.ANY_CHANGE : null);
     }
 
-    /** Throws unless each names a column of the table, and all the names differ afterwards. */
-    List<Rename> renamesIn(@Nullable Schema schema) {
-        if (renames == null) {
-            return List.of();
-        }
-        if (schema == null) {
+    /** For a table that is yet to be made. */
+    void requireNoRenames() {
+        if (renames != null) {
             throw ErrorCode.UNKNOWN_COLUMN
                     .because("There is no table yet, and so no column to rename. Leave rename out.")
                     .with(RENAME, renames);
+        }
+    }
+
+    /** Throws unless each names a column of the table, and all the names differ afterwards. */
+    List<Rename> renamesIn(Schema schema) {
+        if (renames == null) {
+            return List.of();
         }
         List<Rename> found = renames.stream().map(given -> parse(given, schema)).toList();
         List<String> names = schema.renamed(found).columns();

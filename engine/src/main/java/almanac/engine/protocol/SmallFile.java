@@ -26,12 +26,11 @@ public record SmallFile(
     public boolean suits(Upload upload, Table table) {
         Schema schema = upload.columns().schemaFor(table, header);
         return seed == table.snapshot().seed()
-                && upload.columns().lacking(table, header).isEmpty()
                 && baseVersion == table.base().version()
                 && purges == table.lineage().purges()
-                && rules.equals(upload.columns().rules(table))
+                && rules.equals(upload.columns().rulesFor(table, schema))
                 && (built.compared() != null || !upload.checks().guardsRemovals(table))
                 && schema.equals(built.schema())
-                && upload.columns().renames(table).equals(built.renames());
+                && upload.columns().afterReplace(table, schema).equals(built.columns());
     }
 }

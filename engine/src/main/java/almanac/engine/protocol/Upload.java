@@ -71,7 +71,7 @@ public record Upload(
         IN_PARTS,
         RESTORE,
         UNDO,
-        /** Restores the version at its opening with more columns. Unlike a restore, it carries the tenure on. */
+        /** Only in a record of release 0.3.0, which added columns by writing the table anew. */
         COLUMNS
     }
 
@@ -254,8 +254,7 @@ public record Upload(
             case UploadPlan.Replace _ -> Commit.Action.REPLACE;
             case UploadPlan.Merge _ -> Commit.Action.MERGE;
             case UploadPlan.AsEdits _ -> Commit.Action.AS_EDITS;
-            case UploadPlan.Restore(boolean isUndo) ->
-                isUndo ? Commit.Action.UNDO : kind == Kind.COLUMNS ? Commit.Action.COLUMNS : Commit.Action.RESTORE;
+            case UploadPlan.Restore(boolean isUndo) -> isUndo ? Commit.Action.UNDO : Commit.Action.RESTORE;
         };
     }
 

@@ -11,7 +11,6 @@ import almanac.engine.history.History;
 import almanac.engine.rebase.LeftOut;
 import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.Replacement;
-import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Lineage;
@@ -137,9 +136,7 @@ public final class UploadChecks {
     }
 
     private void requireNoRival(Table current) {
-        if (upload.kind() == Upload.Kind.COLUMNS && rivalAt(current) > base) {
-            throw ErrorCode.UNAVAILABLE.because("An upload was committed while the columns were added. Try again.");
-        }
+
         if (rivalAt(current) > base) {
             throw conflict(
                     current,
@@ -157,21 +154,9 @@ public final class UploadChecks {
     /** As {@link #check(Table)}, and for the columns of what is to replace the table's file. */
     public void check(Table current, Replacement replacement) {
         check(current);
-        columns.check(current, replacement.renames(), replacement.schema());
-        if ((plan instanceof UploadPlan.Replace || plan instanceof UploadPlan.Merge)
-                && plan.commits()
-                && current.exists()
-                && current.base().version() > base
-                && !columns.tableSchemaFor(current, replacement.schema().columns())
-                        .equals(replacement.schema())) {
-
-            throw madeMeanwhile();
+        if (plan instanceof UploadPlan.Restore) {
+            columns.checkReturning(current, replacement.columns());
         }
-    }
-
-    /** Its rows were read into the file's own columns. The next try reads them into the table's. */
-    static AlmanacException madeMeanwhile() {
-        return ErrorCode.UNAVAILABLE.because("The table was made while the file arrived. Try again.");
     }
 
     /** Throws the refusal of a guard, for a replacement that is up to date with that table. */
@@ -241,15 +226,7 @@ public final class UploadChecks {
         }
     }
 
-    /** The same for merges that came before one of the file's columns was added. */
-    void requireNoMergeWithout(Table current, ColumnHistory.Added added) {
-        Origin origin = upload.origin();
-        if (origin != null && isUndo() && takesLaterMerges(current) && added.merges() > origin.merges()) {
-            throw misfit(current, "may have come without the column " + Problem.quote(added.column()));
-        }
-    }
-
-    private AlmanacException misfit(Table current, String why) {
+    AlmanacException misfit(Table current, String why) {
         return conflict(
                         current,
                         "Merges after version " + base + " " + why

@@ -81,6 +81,29 @@ public record UploadResult(
                 upload.awaitsApproval());
     }
 
+    /** Of the change of columns that has made this table. */
+    public static UploadResult ofColumns(long upload, Table table, long base) {
+        long rows = table.base().file().rows();
+        return new UploadResult(
+                upload,
+                table.version(),
+                base,
+                false,
+                rows,
+                rows,
+                table.schema(),
+                Rebased.Counts.ZERO,
+                null,
+                null,
+                null,
+                null,
+                0,
+                null,
+                null,
+                MergedRows.NONE,
+                false);
+    }
+
     /** A replace counts its file as it was sent, without merges. */
     public static long rowsOf(Upload upload, Replacement replacement) {
         return upload.plan() instanceof UploadPlan.Replace

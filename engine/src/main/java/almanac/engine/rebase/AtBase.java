@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.history.MergeStamps;
 import almanac.engine.storage.Damage;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Key;
 import almanac.format.cells.Row;
-import almanac.format.cells.Schema;
 import almanac.format.rule.MergeStamp;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
@@ -49,8 +49,8 @@ public record AtBase(MergeTerms terms, Supplier<@Nullable Table> table, UnaryOpe
     public int countChanged(SomeKeys differing, FileLayer sent, Table then) {
         SomeKeys keys = differing.only(unrepeated.apply(differing.list()));
         List<@Nullable MergeStamp> stamps = kept(keys);
-        Schema schema = keys.table().schema();
-        List<Long> columns = keys.table().standing().columnIds(schema.cellCount());
+        Columns own = keys.table().columns();
+        List<Long> columns = own.plain().cellIds();
         IntPredicate isPartial = index -> {
             MergeStamp stamp = stamps.get(index);
             return stamp != null
@@ -61,11 +61,12 @@ public record AtBase(MergeTerms terms, Supplier<@Nullable Table> table, UnaryOpe
         List<byte @Nullable []> files = keys.where(isPartial).rowsIn(sent);
         List<byte @Nullable []> merges =
                 keys.where(isPartial).rowsIn(then.base().file());
-        int[] sources = schema.cellsIn(then.schema());
+        int[] sources = own.plain().storedCellsIn(keys.table().columnsOf(then));
         int changed = Collections.frequency(stamps, null);
         for (int index = 0; index < partial.length; index++) {
-            Row merged = MergeMeetings.moved(merges.get(index), then.schema().cellCount(), sources);
-            Row file = Row.decode(files.get(index), sources.length);
+            Row stored = Row.decode(merges.get(index), then.columns().storedCells());
+            Row merged = stored == null ? null : stored.moved(sources);
+            Row file = Row.decode(own.projection().shownIfAny(files.get(index)), sources.length);
             changed += merged != null
                             && merged.equals(
                                     requireNonNull(stamps.get(partial[index])).laidOver(merged, file, columns))
@@ -82,9 +83,6 @@ public record AtBase(MergeTerms terms, Supplier<@Nullable Table> table, UnaryOpe
             return built;
         }
         return unlessGone(built, then -> {
-            if (!then.schema().equals(keys.table().schema())) {
-                return built;
-            }
             Iterator<byte @Nullable []> repeated = keys.where(
                             index -> !own.contains(keys.list().get(index)))
                     .rowsIn(then.base().file())

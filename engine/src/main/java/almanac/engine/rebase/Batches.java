@@ -13,6 +13,7 @@ import almanac.engine.storage.SliceReader;
 import almanac.format.bytes.Span;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
+import almanac.format.keyed.EntryBytes;
 import almanac.format.keyed.KeyBatch;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
@@ -242,7 +243,7 @@ final class Batches {
 
     /** See {@link Overlaid#revived}. */
     private Values revive(Values entries, Values settled, KeyBatch keys) {
-        int cellCount = table.schema().cellCount();
+        int cellCount = table.columns().storedCells();
         return settled.bytes() == 0
                 ? entries
                 : node.compute(() -> {
@@ -250,7 +251,8 @@ final class Batches {
                     for (int index = 0; index < keys.count(); index++) {
                         Value earlier = settled.get(index);
                         Value now = earlier == null ? null : entries.get(index);
-                        if (earlier != null && now != null) {
+                        // One without a version holds nothing. Its copies are in the upload's columns.
+                        if (earlier != null && now != null && EntryBytes.versionAt(earlier.bytes(), 0) > 0) {
                             all.set(
                                     index,
                                     ValueAt.of(Trace.revive(now.entry(cellCount, null), earlier.entry(cellCount, null))

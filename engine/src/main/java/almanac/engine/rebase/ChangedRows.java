@@ -9,7 +9,6 @@ import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.Nearby;
 import almanac.engine.storage.SliceReader;
 import almanac.format.cells.Key;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.KeyBatch;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
@@ -32,7 +31,7 @@ public record ChangedRows(Node node, TableName name, Table table, Replacement bu
 
     /** Whether each change of a row is one in the columns that count. */
     public boolean keepsColumns() {
-        return inNewNames(table).hasShapeOf(built.schema());
+        return table.columns().hasShapeOf(built.columns());
     }
 
     /** Against the table's file. It takes as long as a dry run. */
@@ -46,7 +45,8 @@ public record ChangedRows(Node node, TableName name, Table table, Replacement bu
         return keys.picked(rowBytes(), some -> {
             List<byte @Nullable []> old = some.rowsIn(table.base().file());
             List<byte @Nullable []> fresh = some.rowsIn(built.fileOver(table));
-            return some.where(index -> !shared.areAlike(old.get(index), fresh.get(index)));
+            return some.where(
+                    index -> !shared.between(old.get(index), fresh.get(index)).equals(FileChanges.NONE));
         });
     }
 
@@ -105,15 +105,7 @@ public record ChangedRows(Node node, TableName name, Table table, Replacement bu
     }
 
     private SharedColumns sharedWith(Table earlier) {
-        return new SharedColumns(inNewNames(earlier), built.schema());
-    }
-
-    /** An earlier table lacks the columns that were added since. */
-    private Schema inNewNames(Table earlier) {
-        Schema schema = earlier.schema();
-        return schema.renamed(built.renames().stream()
-                .filter(rename -> Schema.indexOf(schema.columns(), rename.from()) >= 0)
-                .toList());
+        return new SharedColumns(table.columnsOf(earlier), built.columns());
     }
 
     /** A key's rows in the table's file, the base's and the upload's. */

@@ -9,9 +9,10 @@ import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.cells.Cells;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Keys;
+import almanac.format.cells.Row;
 import almanac.format.cells.Rows;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.OpenLayer;
@@ -53,7 +54,7 @@ public final class Comparison {
 
     /** Hears of every row in which an export that came back differs, on any thread. */
     public interface Listener {
-        /** Each row is stored cells, in the columns of its own side. */
+        /** Each row is its shown cells, in the columns of its own side. */
         void differs(byte[] key, byte @Nullable [] old, byte @Nullable [] fresh);
     }
 
@@ -62,16 +63,26 @@ public final class Comparison {
     private final TableView before;
     private final TableView after;
     private final List<OpenLayer> keyed;
+    /** For each cell that is shown afterwards, its position before. Null if the two have other columns. */
+    private final int @Nullable [] sources;
+
     private final boolean sameColumns;
     private final @Nullable SharedColumns shared;
 
-    private Comparison(TableView before, TableView after, @Nullable Listener listener, @Nullable SharedColumns shared) {
+    private Comparison(
+            TableView before,
+            TableView after,
+            int @Nullable [] sources,
+            @Nullable Listener listener,
+            @Nullable SharedColumns shared) {
         this.shared = shared;
         this.listener = listener;
         this.guarded = listener == null ? null : new GuardedRows(before, after);
         this.before = before;
         this.after = after;
-        this.sameColumns = before.schema().equals(after.schema());
+        this.sources = sources;
+        this.sameColumns = sources != null
+                && Arrays.equals(sources, IntStream.range(0, sources.length).toArray());
         this.keyed =
                 Stream.concat(before.layers().stream(), after.layers().stream()).toList();
     }
@@ -103,7 +114,9 @@ public final class Comparison {
             List<Run> edits,
             @Nullable Listener listener,
             @Nullable SharedColumns shared) {
-        Schema own = table.exists() ? table.schema().renamed(replacement.renames()) : replacement.schema();
+        Columns next = replacement.columns();
+        Columns own = table.exists() ? table.columns().namedAs(next) : next;
+        int[] sources = own.hasShapeOf(next) ? next.shownCellsIn(own) : null;
         RowStack old = table.stack();
         RowStack fresh = RowStack.of(edits, replacement.fileOver(table));
         // An export that came back is also looked up under other spellings, which may be in any shard.
@@ -120,9 +133,8 @@ public final class Comparison {
             for (Slice pass : Slice.ALL.split(Integer.numberOfTrailingZeros(passes))) {
                 StripeSet stripes = StripeSet.ofShard(pass.index(), passes);
                 try (LocalTables.Local before = local.open(own, table.hash(), old.splitInto(passes), stripes);
-                        LocalTables.Local after =
-                                local.open(replacement.schema(), table.hash(), fresh.splitInto(passes), stripes)) {
-                    Comparison comparison = new Comparison(before.view(), after.view(), listener, shared);
+                        LocalTables.Local after = local.open(next, table.hash(), fresh.splitInto(passes), stripes)) {
+                    Comparison comparison = new Comparison(before.view(), after.view(), sources, listener, shared);
                     total = total != null ? total : comparison.new Tally();
                     try {
                         comparison.count(node, old, fresh, pass, total);
@@ -195,8 +207,8 @@ public final class Comparison {
             for (int from = 0; from < keys.size(); ) {
                 List<byte[]> some = keys.subList(from, Math.min(keys.size(), from + KEYS_AT_ONCE));
                 Keys asked = Keys.of(some.size(), some::get);
-                Rows fresh = after.lookupFirst(asked, LOOKUP_BYTES);
-                Rows old = before.lookupFirst(asked.first(fresh.count()), LOOKUP_BYTES);
+                Rows fresh = after.projection().shown(after.lookupFirst(asked, LOOKUP_BYTES));
+                Rows old = before.projection().shown(before.lookupFirst(asked.first(fresh.count()), LOOKUP_BYTES));
                 for (int index = 0; index < old.count(); index++) {
                     if (countsKeptKeys || !fresh.found(index)) {
                         compare(some.get(index), old.stored(index), fresh.stored(index));
@@ -264,16 +276,11 @@ public final class Comparison {
         if (old == null || fresh == null) {
             return old == null && fresh == null;
         }
-        Schema from = before.schema();
-        Schema to = after.schema();
-        if (sameColumns || !from.hasShapeOf(to)) {
+        if (sameColumns || sources == null) {
             return sameColumns && Arrays.equals(old, fresh);
         }
-        List<String> cells = Cells.decode(old);
-        return to.cellNames().stream()
-                .map(name -> cells.get(Schema.indexOf(from.cellNames(), name)))
-                .toList()
-                .equals(Cells.decode(fresh));
+        return Arrays.equals(
+                Row.decode(old, 0, old.length, sources.length).moved(sources).encode(), fresh);
     }
 
     private static @Nullable Map<String, String> named(TableView view, String key, byte @Nullable [] cells) {

@@ -132,6 +132,8 @@ record GuardedRows(TableView version, TableView file) {
     }
 
     private static byte @Nullable [] rowOf(TableView view, byte[] key) {
-        return view.lookupFirst(Keys.of(1, _ -> key), Integer.MAX_VALUE).stored(0);
+        return view.projection()
+                .shownIfAny(view.lookupFirst(Keys.of(1, _ -> key), Integer.MAX_VALUE)
+                        .stored(0));
     }
 }

@@ -22,9 +22,8 @@ import almanac.engine.storage.LayerReader;
 import almanac.engine.storage.Portions;
 import almanac.format.cells.Cells;
 import almanac.format.cells.Key;
-import almanac.format.cells.Names;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Row;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
@@ -71,7 +70,7 @@ public final class HandEditing {
     private final Request request;
     private final List<String> columns;
 
-    /** For each of the table's cells, its position in the file, or -1 if the column came after the base. */
+    /** For each of the cells that the table shows, its position in the file, or -1 if the column came after the base. */
     private final int[] sources;
 
     private final RunBuffer entries = new RunBuffer();
@@ -100,19 +99,15 @@ public final class HandEditing {
         this.base = base;
         this.edits = edits;
         this.columns = table.schema().cellNames();
-        this.sources =
-                columns.stream().mapToInt(Names.of(edits.columns())::find).toArray();
+        this.sources = table.columns().shownCellsIn(edits.columns());
     }
 
     /** The run is inline. Throws the refusal, if there is one. */
     public Run run(Lane lane) {
         History history = new History(node);
         List<Table> later = history.tenuresAfter(table, base);
-        if (later == null
-                || !later.stream().allMatch(Table::exists)
-                || table.lineage().columns().hasRenamesAfter(base)) {
-            throw conflict("The table may have been dropped, or its columns renamed, after version " + base
-                    + ". Export it again.");
+        if (later == null || !later.stream().allMatch(Table::exists)) {
+            throw conflict("The table may have been dropped after version " + base + ". Export it again.");
         }
         LaterEdits laterEdits = new LaterEdits(node, history, name, table, base, later);
         Map<Key, HandEdits.Change> changes = node.compute(this::sorted);
@@ -152,7 +147,7 @@ public final class HandEditing {
 
     /** After {@link #run}, the changes whose rows are no longer as at the base, as a report whose rows are in no count. */
     public Run report(Supplier<ObjectWriter> objects) {
-        int cells = edits.columns().size();
+        int cells = edits.columns().storedCells();
         RunWriter report = new RunWriter(node, objects, table.hash(), 0);
         RunBuffer all = node.compute(() -> {
             RunBuffer fates = new RunBuffer();
@@ -182,8 +177,9 @@ public final class HandEditing {
     }
 
     private Map<Key, HandEdits.Change> sorted() {
-        int[] lost = IntStream.range(0, edits.columns().size())
-                .filter(cell -> Schema.indexOf(columns, edits.columns().get(cell)) < 0)
+        int[] targets = edits.columns().shownCellsIn(table.columns());
+        int[] lost = IntStream.range(0, targets.length)
+                .filter(cell -> targets[cell] < 0)
                 .toArray();
         Map<Key, HandEdits.Change> changes = new TreeMap<>();
         for (HandEdits.Change change : edits.changes()) {
@@ -192,7 +188,8 @@ public final class HandEditing {
             for (int cell : lost) {
                 if (after != null && !after.get(cell).equals(before == null ? "" : before.get(cell))) {
                     throw conflict("The file changes the column "
-                            + Problem.quote(edits.columns().get(cell)) + ", which was removed after version " + base
+                            + Problem.quote(edits.columns().schema().cellNames().get(cell))
+                            + ", which was removed after version " + base
                             + ". Export the table again.");
                 }
             }
@@ -210,9 +207,11 @@ public final class HandEditing {
             boolean isAsIfUnedited,
             boolean isErased) {
         long version = table.version() + 1;
-        Row file = Row.decode(stored, columns.size());
-        Entry entry = held == null ? Entry.clear(0, columns.size()) : held.entry(columns.size(), file);
-        Row row = entry.over(file);
+        int storedCells = table.columns().storedCells();
+        Projection projection = table.projection();
+        Row file = Row.decode(stored, storedCells);
+        Entry entry = held == null ? Entry.clear(0, storedCells) : held.entry(storedCells, file);
+        Row row = projection.shownIfAny(entry.over(file));
         List<String> now = row == null ? null : row.texts();
         List<String> before = inColumns(cellsOf(change.before()), null);
         List<String> after = inColumns(cellsOf(change.after()), now);
@@ -222,7 +221,7 @@ public final class HandEditing {
         if (now != null && after == null) {
             edited.forgetOverwrittenPut(now);
         }
-        edited.add(entry, cell -> cell, version);
+        edited.add(entry.shown(table.columns()), cell -> cell, version);
         // A replace may or may not keep the entry of a cleared key, so that must not count afterwards.
         boolean isForgettable = !entry.holdsAnything()
                 && entry.version() < table.lineage().tenure().version();
@@ -243,7 +242,7 @@ public final class HandEditing {
                 contested.add(cell);
             }
             if (mine != null) {
-                patch.put(cell, mine.getBytes(UTF_8));
+                patch.put(projection.storedCell(cell), mine.getBytes(UTF_8));
             }
         }
         if (reversesRow || !contested.isEmpty()) {
@@ -255,9 +254,13 @@ public final class HandEditing {
                             .tagged(tags.of(request, null, file == null && !isErased)));
         } else {
             // A row that a later upload took out comes back whole, since no upload drops an edit.
+            byte[] whole = projection.stored(Cells.encode(after));
             add(
                     key,
-                    before == null || now == null ? Entry.put(version, Row.of(after)) : entry.patch(version, patch),
+                    before == null || now == null
+                            ? entry.followedByPut(
+                                    version, Row.decode(whole, 0, whole.length, storedCells), file, projection)
+                            : entry.patch(version, patch),
                     file);
         }
     }
@@ -266,7 +269,7 @@ public final class HandEditing {
         for (CellCheck check : checks) {
             int cell = check.column == table.schema().keyIndex()
                     ? -1
-                    : table.schema().cellOf(check.column);
+                    : table.columns().storedCellOf(check.column);
             if ((cell < 0 ? entry.rowVersion() : entry.cellVersions()[cell]) == entry.version()) {
                 check.require(key.text(), cell < 0 ? key.bytes() : entry.cell(cell));
             }

@@ -1,14 +1,15 @@
 package almanac.engine.rebase;
 
+import almanac.format.cells.Columns;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How an export that was changed by hand differs from the version that it was made from.
  *
- * @param columns the names of the rows' cells
+ * @param columns those of the rows
  */
-public record HandEdits(List<String> columns, List<Change> changes) {
+public record HandEdits(Columns columns, List<Change> changes) {
     /** About what a change takes in memory beside its bytes. */
     public static final int CHANGE_BYTES = 100;
 

@@ -7,7 +7,6 @@ import almanac.engine.node.Node;
 import almanac.engine.task.Tasks;
 import almanac.format.snapshot.Table;
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import java.util.List;
 
 /**
  * Has a committer go through a last round while a large file is still arriving. The table's edits wait during the real one, which
@@ -31,7 +30,7 @@ public record LastRoundPractice(TableName table, long baseVersion, Rebased soFar
         if (!now.exists() || now.base().version() != baseVersion || now.version() <= soFar.through()) {
             return false;
         }
-        Replacement same = Replacement.of(now.schema(), List.of(), now.base().file());
+        Replacement same = Replacement.of(now.columns(), now.base().file());
         return new Prepared(now, same, soFar).editBytesBehind(now)
                         <= node.sizes().sliceBytes()
                 && Tasks.attempt(

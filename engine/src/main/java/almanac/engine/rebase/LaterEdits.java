@@ -114,7 +114,7 @@ final class LaterEdits {
         keys.forEach(key -> found.put(key, new Places()));
         for (int index = tenures.size() - 1; index >= 0; index--) {
             Table end = tenures.get(index);
-            int cellCount = end.schema().cellCount();
+            int cellCount = end.columns().storedCells();
             IntUnaryOperator positions = positionsOf(end);
             Row unread = new Row(new byte[cellCount][]);
             try {
@@ -171,9 +171,9 @@ final class LaterEdits {
                 : failure;
     }
 
-    /** For each of its cells, the position in the table as it is, or -1. */
+    /** For each of its stored cells, the position among those that the table shows now, or -1. */
     private IntUnaryOperator positionsOf(Table then) {
-        int[] positions = then.schema().cellsIn(table.schema());
+        int[] positions = table.columnsOf(then).storedCellsIn(table.columns().plain());
         return cell -> positions[cell];
     }
 }

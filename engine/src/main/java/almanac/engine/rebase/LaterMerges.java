@@ -9,6 +9,7 @@ import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.Nearby;
 import almanac.engine.storage.SliceReader;
 import almanac.format.cells.Key;
+import almanac.format.cells.Row;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
@@ -75,7 +76,7 @@ final class LaterMerges {
 
     /**
      * Throws {@link TooWideException} if their rows are likely to have more than so many bytes, and {@link SupersededException} if
-     * a merge must leave some more of its keys alone.
+     * a merge must leave some more of its keys alone, or has kept cells that they have changed.
      */
     Replacement reckon(long mostBytes) {
         long bytes = Run.bytes(trail)
@@ -100,7 +101,7 @@ final class LaterMerges {
         return merged == null
                 ? next
                 : merged.changing(next.overlaid().merges().changes())
-                        .over(table.base().file(), replacement.schema(), file.endsWithLineBreak(), file.erasedRows())
+                        .over(table.base().file(), replacement.columns(), file.endsWithLineBreak(), file.erasedRows())
                         .skipping(replacement.skipped());
     }
 
@@ -124,7 +125,7 @@ final class LaterMerges {
         if (merged != null) {
             recount(keys, merged, met);
         } else if (isUndo) {
-            Undoing undoing = new Undoing(node, was, table, met.sources(), met);
+            Undoing undoing = new Undoing(node, was, table, met);
             SomeKeys named = undoing.reviveUnnamed(keys);
             met.unsure = met.unsure.and(undoing.meet(named, putInUndo(named, met)));
             met.namedErased += undoing.erasedAmong(named);
@@ -141,9 +142,23 @@ final class LaterMerges {
             throw new SupersededException();
         }
         List<byte @Nullable []> mine = shared.rowsIn(own);
-        FileChanges before = changesBetween(shared.rowsIn(was.table().base().file()), mine);
-        FileChanges now = changesBetween(shared.rowsIn(table.base().file()), mine);
-        met.changes = met.changes.plus(now).minus(before);
+        List<byte @Nullable []> before = shared.rowsIn(was.table().base().file());
+        List<byte @Nullable []> now = shared.rowsIn(table.base().file());
+        if (!merged.keptCells().isEmpty()
+                && !cellsOf(before, merged.keptCells()).equals(cellsOf(now, merged.keptCells()))) {
+            throw new SupersededException();
+        }
+        met.changes = met.changes.plus(changesBetween(now, mine)).minus(changesBetween(before, mine));
+    }
+
+    /** Empty ones for a key without a row. */
+    private List<Row> cellsOf(List<byte @Nullable []> rows, List<Integer> cells) {
+        int[] sources = cells.stream().mapToInt(Integer::intValue).toArray();
+        return node.compute(() -> rows.stream()
+                .map(row -> row == null ? new byte[0] : row)
+                .map(row -> Row.decode(row, 0, row.length, table.columns().storedCells())
+                        .moved(sources))
+                .toList());
     }
 
     private void putInReplace(SomeKeys keys, MergeMeetings met) {
@@ -204,7 +219,9 @@ final class LaterMerges {
 
     private FileChanges changesBetween(List<byte @Nullable []> before, List<byte @Nullable []> after) {
         return node.compute(() -> IntStream.range(0, before.size())
-                .mapToObj(index -> FileChanges.ofRow(before.get(index), after.get(index)))
+                .mapToObj(index -> FileChanges.ofRow(
+                        table.projection().shownIfAny(before.get(index)),
+                        table.projection().shownIfAny(after.get(index))))
                 .reduce(FileChanges.NONE, FileChanges::plus));
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.Row;
@@ -36,13 +37,13 @@ public final class MadeUpRebase {
 
     /** It reads and writes nothing in the store. Tasks only. */
     public static Rebased.Counts run(Node node) {
-        Base base = new Base(1, 1, Base.Live.of(SCHEMA, file("old")), List.of(), 1);
+        Base base = new Base(1, 1, Base.Live.of(Columns.of(SCHEMA), file("old")), List.of(), 1);
         Snapshot none = Snapshot.none(HASH.seed());
         Table table = edited(new Table(none.replace(null, none.commit(), base.encode(), List.of()), base), 0);
         Terms terms = new Terms(table.version(), Terms.Earlier.STAND, Terms.OnClash.EDIT, 1, 1, 1);
         Prepared work = new Prepared(
                 table,
-                Replacement.of(SCHEMA, List.of(), file("new")),
+                Replacement.of(Columns.of(SCHEMA), file("new")),
                 Rebased.nothing(terms, /* reportMayStop= */ true));
         CatchUp rounds = CatchUp.ofCommitter(node, NAME, Long.MAX_VALUE);
         return rounds.to(edited(table, ROWS / 3), rounds.to(table, work))

@@ -147,7 +147,7 @@ final class Meetings {
     }
 
     private List<Trace.Ended> ended(Batch batch) {
-        int cellCount = replacement.schema().cellCount();
+        int cellCount = replacement.columns().storedCells();
         Entry before = batch.entry.toValue().entry(cellCount, batch.old.toRow(cellCount));
         return Trace.endedBy(rule, before, replacement.merged() != null);
     }

@@ -3,9 +3,10 @@ package almanac.engine.rebase;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.core.Limits;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Key;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Row;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Value;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a file and the merged keys of one partition meet, and what is to be written for that. docs/promises.md has the rule in
- * words. Keys come in order, and a row is its stored cells, or null where the key has none. One thread at a time.
+ * words. Keys come in order, and a row is its cells, or null where the key has none. Rows come and go as they are stored, and are compared as they are shown. One thread at a time.
  */
 final class MergeMeetings {
     private static final Value REMOVED = new Value(Layer.Kind.REMOVED, new byte[0]);
@@ -46,15 +47,17 @@ final class MergeMeetings {
     long moreRows;
 
     private final boolean isDifference;
+    private final Projection ofTable;
+    private final Projection ofUpload;
     private final int tableCells;
 
-    /** For each of the upload's cells, its position in the table, or -1. */
+    /** For each cell that the upload shows, its position among those that the table shows, or -1. */
     private final int[] sources;
 
     private final boolean keepsPositions;
     private final boolean keepsShape;
 
-    /** The id of each of the upload's columns. No merge has had a new one. */
+    /** The id of each of the cells that the upload shows. No merge has had a new one. */
     private final List<Long> columns;
 
     private final long newestColumn;
@@ -83,23 +86,31 @@ final class MergeMeetings {
             boolean isOwn) {}
 
     MergeMeetings(Table table, Replacement replacement) {
-        Schema from = table.schema().renamed(replacement.renames());
+        Columns from = table.columns();
+        Columns to = replacement.columns();
         isDifference = replacement.changes() != null;
-        tableCells = from.cellCount();
-        sources = replacement.schema().cellsIn(from);
+        ofTable = from.projection();
+        ofUpload = to.projection();
+        tableCells = from.schema().cellCount();
+        sources = to.shownCellsIn(from);
         keepsPositions = Arrays.equals(sources, IntStream.range(0, tableCells).toArray());
-        keepsShape = from.hasShapeOf(replacement.schema());
-        columns = table.standing().withCells(sources).columnIds(sources.length);
+        keepsShape = from.hasShapeOf(to);
+        columns = to.plain().cellIds();
         newestColumn = columns.stream().reduce(0L, Math::max);
     }
 
-    int[] sources() {
-        return sources;
+    private Rows shown(Rows stored) {
+        return new Rows(
+                ofTable.shownIfAny(stored.previous()),
+                ofTable.shownIfAny(stored.merged()),
+                ofUpload.shownIfAny(stored.built()),
+                ofUpload.shownIfAny(stored.sent()),
+                stored.isOwn());
     }
 
     /** Whether a file that has the very bytes of a merge's row agrees with it. */
     boolean keepsPositions() {
-        return keepsPositions;
+        return keepsPositions && ofTable.isNone() && ofUpload.isNone();
     }
 
     MergedRows counts() {
@@ -119,7 +130,8 @@ final class MergeMeetings {
     }
 
     /** For a key whose last merge came up to a replace's base. */
-    void meetEarlier(Key key, MergeStamp stamp, Rows of, MergeTerms terms) {
+    void meetEarlier(Key key, MergeStamp stamp, Rows stored, MergeTerms terms) {
+        Rows of = shown(stored);
         byte[] result = result(key, stamp, of.merged(), of.sent());
         if (Arrays.equals(result, of.sent())) {
             return;
@@ -140,7 +152,8 @@ final class MergeMeetings {
      *
      * @param listed what the replace has made of an earlier merge of the key
      */
-    void meetLater(Key key, @Nullable MergeStamp stamp, Rows of, @Nullable Fate listed) {
+    void meetLater(Key key, @Nullable MergeStamp stamp, Rows stored, @Nullable Fate listed) {
+        Rows of = shown(stored);
         boolean wasKept = listed != null && listed.keptMerged();
         byte[] sent = listed != null && wasKept ? cellsOf(listed.before()) : of.sent();
         byte[] result = result(key, stamp != null ? stamp : UNSTAMPED, of.merged(), sent);
@@ -159,11 +172,12 @@ final class MergeMeetings {
     }
 
     /** For a key that a merge has named since the upload that is undone. Returns its row from now on. */
-    byte @Nullable [] meetUndone(Key key, @Nullable MergeStamp stamp, Rows of) {
+    byte @Nullable [] meetUndone(Key key, @Nullable MergeStamp stamp, Rows stored) {
+        Rows of = shown(stored);
         byte[] result = cellsOf(moved(of.merged()));
         restamp(key, stamp);
         take(key, of, result);
-        return result;
+        return result == null ? null : ofUpload.stored(result);
     }
 
     private void restamp(Key key, @Nullable MergeStamp stamp) {
@@ -189,7 +203,7 @@ final class MergeMeetings {
 
     private void take(Key key, Rows of, byte @Nullable [] cells) {
         if (isDifference ? of.isOwn() || !Arrays.equals(cells, of.merged()) : !Arrays.equals(cells, of.built())) {
-            rows.add(key, cells == null ? REMOVED : new Value(Layer.Kind.CHANGED, cells));
+            rows.add(key, cells == null ? REMOVED : new Value(Layer.Kind.CHANGED, ofUpload.stored(cells)));
         }
         moreRows += (cells == null ? 0 : 1) - (of.built() == null ? 0 : 1);
         changes = changes.minus(change(of.previous(), of.built())).plus(change(of.merged(), cells));
@@ -215,16 +229,7 @@ final class MergeMeetings {
 
     /** In the upload's columns. */
     private @Nullable Row moved(byte @Nullable [] inTable) {
-        return moved(inTable, tableCells, sources);
-    }
-
-    /** With empty cells where a source is -1. */
-    static @Nullable Row moved(byte @Nullable [] inTable, int tableCells, int[] sources) {
         Row row = Row.decode(inTable, tableCells);
-        return row == null
-                ? null
-                : new Row(Arrays.stream(sources)
-                        .mapToObj(source -> source < 0 ? new byte[0] : row.cells()[source])
-                        .toArray(byte[][]::new));
+        return row == null ? null : row.moved(sources);
     }
 }

@@ -132,8 +132,7 @@ final class MergePass {
         FileChanges own = replacement.changes();
         FileChanges compared = replacement.compared();
         return new Replacement(
-                replacement.schema(),
-                replacement.renames(),
+                replacement.columns(),
                 new FileLayer(
                                 FileSet.EMPTY,
                                 RowSet.EMPTY,

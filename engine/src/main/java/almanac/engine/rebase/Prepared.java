@@ -24,10 +24,13 @@ public record Prepared(Table table, Replacement replacement, Rebased rebased) {
                 : Math.max(rebased.terms().base(), replacement.overlaid().through());
     }
 
-    /** Whether a merge has to be compared with a later table's file anew, since more has happened than the trail tells. */
+    /** Whether its file has to be built anew for a later table: for other columns, or as a merge after more than the trail tells. */
     public boolean isOutdatedBy(Table later) {
         FileLayer was = table.base().file();
         FileLayer file = later.base().file();
+        if (later.hasOtherColumnsThan(table)) {
+            return true;
+        }
         return replacement.merged() != null
                 && (later.lineage().purges() != table.lineage().purges()
                         || later.lineage().tenure().version()
@@ -60,7 +63,7 @@ public record Prepared(Table table, Replacement replacement, Rebased rebased) {
                         table,
                         merged.over(
                                         table.base().file(),
-                                        replacement.schema(),
+                                        replacement.columns(),
                                         file.endsWithLineBreak(),
                                         file.erasedRows())
                                 .skipping(replacement.skipped()),

@@ -11,7 +11,6 @@ import almanac.format.snapshot.Table;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -45,7 +44,7 @@ public final class ReadAhead {
 
     /** Each holder goes on until it fails or has no more room. */
     public void start(Rebased nothing) {
-        Replacement unknown = Replacement.of(table.schema(), List.of(), FileLayer.EMPTY);
+        Replacement unknown = Replacement.of(table.columns(), FileLayer.EMPTY);
         Round round = new Round(table, unknown, nothing, nothing.unseen(table), null, Round.Mode.MEET, 0);
         Deque<Slice> unread = new ArrayDeque<>(Slice.ALL.split(round.partitionBits(node.sizes())));
         int shards = table.base().file().shards();

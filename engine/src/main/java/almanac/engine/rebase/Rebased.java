@@ -78,20 +78,20 @@ public record Rebased(
 
     public Base.Live contentOf(Table table, Replacement replacement) {
         return new Base.Live(
-                replacement.schema(),
+                replacement.columns(),
                 replacement.fileOver(table),
                 concat(keepsRuns ? table.base().notes() : replacement.notes(), notes),
                 seen.isEmpty() || terms.earlier() == Terms.Earlier.GIVE_WAY
                         ? replacement.presumed()
                         : presumedThrough(table.version(), replacement),
-                replacement.renames(),
                 table.base().uploadedMillis());
     }
 
     RebaseRule rule(Table table, Replacement replacement) {
         return new RebaseRule(
-                table.schema().renamed(replacement.renames()),
-                replacement.schema(),
+                table.columns(),
+                replacement.columns(),
+                replacement.leavesTraces(),
                 terms,
                 table.base().presumed(),
                 presumedThrough(Long.MAX_VALUE, replacement));

@@ -252,7 +252,7 @@ public final class Rebaser {
         // A few edits are cheaper to write again than to leave in runs of their own.
         boolean keepsRuns = (stand || terms.earlier() == Terms.Earlier.STAY_IF_REPEATED)
                 && Run.bytes(runs) > node.sizes().inlineMergeBytes()
-                && RebaseRule.keepsPositions(table.schema().renamed(replacement.renames()), replacement.schema());
+                && RebaseRule.keepsPositions(table.columns(), replacement.columns(), replacement.leavesTraces());
         Rebased planned = soFar.planned(keepsRuns, keepsRuns ? next : next.withClashesThrough(List.of()));
         return keepsRuns && stand && replacement.changes() == null
                 ? planned.planned(true, next.withClashesThrough(sample(table, planned, Run.layers(runs))))

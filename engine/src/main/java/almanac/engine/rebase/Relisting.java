@@ -46,15 +46,16 @@ public record Relisting(Terms terms, long fromHash) {
     public Page<Listed> page(
             Node node,
             TableName name,
-            Table before,
+            Table earlier,
             Table after,
             List<Run> stored,
             List<Run> merges,
             long firstHash,
             int limit) {
-        Base.Live content = (Base.Live) after.base().content();
-        Replacement replacement = Replacement.of(content.schema(), content.renames(), content.file())
-                .with(MetMerges.reporting(merges));
+        Base.Live content = (Base.Live) earlier.base().content();
+        Table before = new Table(earlier.snapshot(), earlier.base().with(content.with(after.columnsOf(earlier))));
+        Replacement replacement =
+                Replacement.of(after.columns(), after.base().file()).with(MetMerges.reporting(merges));
         Batches batches = new Batches(node, name, before, replacement, Nearby.NONE, ObjectStore.Lane.BULK);
         RebaseRule rule = Rebased.nothing(terms, false).rule(before, replacement);
         List<Layer> edits = Run.layers(before.snapshot().edits());

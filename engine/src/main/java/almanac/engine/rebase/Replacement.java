@@ -2,7 +2,7 @@ package almanac.engine.rebase;
 
 import almanac.engine.port.SkippedLines;
 import almanac.format.bytes.Address;
-import almanac.format.cells.Rename;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.FileSet;
@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * What takes a base's place: columns and a file. A restore also carries the edits, notes and presumptions that its version had.
  *
- * @param renames turn the table's columns into their namesakes in {@code schema}
  * @param changes unless this is null, {@code file} has only a difference from the previous file
  * @param compared the same counts for a whole file, if it was compared with the previous one
  * @param merged null unless it is a merge
@@ -26,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param isLastAgain whether a whole file has just the rows of the previous one
  */
 public record Replacement(
-        Schema schema,
-        List<Rename> renames,
+        Columns columns,
         FileLayer file,
         @Nullable FileChanges changes,
         List<Run> carried,
@@ -40,8 +38,7 @@ public record Replacement(
         boolean isLastAgain) {
     /** One that has not been compared. */
     public Replacement(
-            Schema schema,
-            List<Rename> renames,
+            Columns columns,
             FileLayer file,
             @Nullable FileChanges changes,
             List<Run> carried,
@@ -50,100 +47,59 @@ public record Replacement(
             @Nullable Merged merged,
             @Nullable SkippedLines skipped,
             Overlaid overlaid) {
-        this(schema, renames, file, changes, carried, notes, presumed, merged, skipped, overlaid, null, false);
+        this(columns, file, changes, carried, notes, presumed, merged, skipped, overlaid, null, false);
     }
 
-    public static Replacement of(Schema schema, List<Rename> renames, FileLayer file) {
-        return new Replacement(
-                schema, renames, file, null, List.of(), List.of(), Presumptions.NONE, null, null, Overlaid.NONE);
+    public static Replacement of(Columns columns, FileLayer file) {
+        return new Replacement(columns, file, null, List.of(), List.of(), Presumptions.NONE, null, null, Overlaid.NONE);
     }
 
     /** A file of so many rows, as its difference from the previous one. */
     public static Replacement ofDifference(
-            Schema schema, Run run, FileChanges changes, long rows, boolean endsWithLineBreak) {
+            Columns columns, Run run, FileChanges changes, long rows, boolean endsWithLineBreak) {
         List<Run> runs = run.isEmpty() ? List.of() : List.of(run);
         FileLayer file = new FileLayer(FileSet.EMPTY, RowSet.EMPTY, runs, rows, endsWithLineBreak);
         return new Replacement(
-                schema, List.of(), file, changes, List.of(), List.of(), Presumptions.NONE, null, null, Overlaid.NONE);
+                columns, file, changes, List.of(), List.of(), Presumptions.NONE, null, null, Overlaid.NONE);
+    }
+
+    public Schema schema() {
+        return columns.schema();
     }
 
     /** For a file that has turned out to be the previous one. */
     public Replacement unchanged() {
         FileLayer same = new FileLayer(
                 FileSet.EMPTY, RowSet.EMPTY, List.of(), file.rows(), file.endsWithLineBreak(), file.erasedRows());
-        return new Replacement(
-                schema, renames, same, FileChanges.NONE, carried, notes, presumed, merged, skipped, overlaid);
+        return new Replacement(columns, same, FileChanges.NONE, carried, notes, presumed, merged, skipped, overlaid);
     }
 
     public Replacement skipping(@Nullable SkippedLines lines) {
         return new Replacement(
-                schema,
-                renames,
-                file,
-                changes,
-                carried,
-                notes,
-                presumed,
-                merged,
-                lines,
-                overlaid,
-                compared,
-                isLastAgain);
+                columns, file, changes, carried, notes, presumed, merged, lines, overlaid, compared, isLastAgain);
     }
 
     public Replacement comparedAs(@Nullable FileChanges counts) {
         return new Replacement(
-                schema,
-                renames,
-                file,
-                changes,
-                carried,
-                notes,
-                presumed,
-                merged,
-                skipped,
-                overlaid,
-                counts,
-                isLastAgain);
+                columns, file, changes, carried, notes, presumed, merged, skipped, overlaid, counts, isLastAgain);
     }
 
     /** As {@link #unchanged}, for a file that takes the previous one's place all the same, to be served in other shards. */
     public Replacement lastAgain() {
         return new Replacement(
-                schema,
-                renames,
-                file,
-                changes,
-                carried,
-                notes,
-                presumed,
-                merged,
-                skipped,
-                overlaid,
-                FileChanges.NONE,
-                true);
+                columns, file, changes, carried, notes, presumed, merged, skipped, overlaid, FileChanges.NONE, true);
     }
 
     /** The same file, as the result of a merge that leaves so many {@linkplain FileLayer#erasedRows erased rows}. */
     public Replacement from(@Nullable Merged merge, long erasedRows) {
         return new Replacement(
-                schema,
-                renames,
-                file.withErasedRows(erasedRows),
-                changes,
-                carried,
-                notes,
-                presumed,
-                merge,
-                skipped,
-                overlaid);
+                columns, file.withErasedRows(erasedRows), changes, carried, notes, presumed, merge, skipped, overlaid);
     }
 
     /** For a file that was built without so many of its rows, which later merges have removed. */
     public Replacement lacking(long rows) {
         return new Replacement(
-                schema,
-                renames,
+                columns,
                 file,
                 changes,
                 carried,
@@ -156,8 +112,7 @@ public record Replacement(
 
     public Replacement with(MetMerges met) {
         return new Replacement(
-                schema,
-                renames,
+                columns,
                 file,
                 changes,
                 carried,
@@ -173,8 +128,7 @@ public record Replacement(
     /** For a new file that only later merges have made equal to the table's. */
     public Replacement hidingChanges() {
         return new Replacement(
-                schema,
-                renames,
+                columns,
                 file,
                 changes,
                 carried,

@@ -6,6 +6,7 @@ import almanac.engine.admit.Charge;
 import almanac.engine.cluster.Weighed;
 import almanac.engine.core.Settings;
 import almanac.engine.node.Node;
+import almanac.format.cells.Columns;
 import almanac.format.keyed.EntryBytes;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Layer;
@@ -15,6 +16,7 @@ import almanac.format.keyed.Slice;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -294,15 +296,18 @@ record Round(
         return Run.bytes(walked()) + walkedRows() * growthBytes(table, replacement);
     }
 
-    /** For each entry, by the upload's new columns. */
+    /** For each entry, by the columns that it may lack. */
     private static int growthBytes(Table table, Replacement replacement) {
-        if (!table.exists() || table.schema().equals(replacement.schema())) {
+        if (!table.exists()) {
             return 0;
         }
-        return EntryBytes.growthBytes(replacement
-                .schema()
-                .missingFrom(table.schema().renamed(replacement.renames()).columns())
-                .size());
+        Columns own = table.columns();
+        long added = own.equals(replacement.columns())
+                ? 0
+                : Arrays.stream(replacement.columns().storedCellsIn(own))
+                        .filter(cell -> cell < 0)
+                        .count();
+        return EntryBytes.growthBytes((int) added + own.addedCells());
     }
 
     private long walkedRows() {

@@ -74,8 +74,7 @@ public final class Sameness {
     /** False if the store has lost a file that it would take to tell. */
     public static boolean holds(Node node, TableName name, Table table, Replacement whole) {
         try {
-            return whole.schema().equals(table.base().schema())
-                    && whole.renames().isEmpty()
+            return whole.columns().equals(table.base().columns())
                     && whole.file().rows() == table.base().file().rows()
                     && new Sameness(node, name, table, whole.file()).isAllInTable();
         } catch (RuntimeException e) {

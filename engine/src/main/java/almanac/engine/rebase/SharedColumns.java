@@ -2,35 +2,37 @@ package almanac.engine.rebase;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.format.cells.Columns;
 import almanac.format.cells.Row;
-import almanac.format.cells.Schema;
 import almanac.format.snapshot.FileChanges;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the stored rows of two files by the columns that both have. Any thread. */
+/** Compares the rows of two files by the columns that both show. Any thread. */
 final class SharedColumns {
-    private final int oldCells;
+    private final Columns old;
+    private final Columns fresh;
 
     /** For each of the new file's cells, its position in the old one, or -1. */
     private final int[] sources;
 
     private final boolean areSame;
 
-    /** A column that is renamed must have its new name in both. */
-    SharedColumns(Schema old, Schema fresh) {
-        this.oldCells = old.cellCount();
-        this.sources = fresh.cellsIn(old);
-        this.areSame = old.equals(fresh);
+    SharedColumns(Columns old, Columns fresh) {
+        this.old = old;
+        this.fresh = fresh;
+        this.sources = fresh.shownCellsIn(old);
+        this.areSame = old.ids().equals(fresh.ids());
     }
 
-    /** Null is no row. */
-    boolean areAlike(byte @Nullable [] old, byte @Nullable [] fresh) {
-        if (old == null || fresh == null || areSame) {
-            return Arrays.equals(old, fresh);
+    /** Takes rows as they are shown. Null is no row. */
+    boolean areAlike(byte @Nullable [] before, byte @Nullable [] after) {
+        if (before == null || after == null || areSame) {
+            return Arrays.equals(before, after);
         }
-        byte[][] was = requireNonNull(Row.decode(old, oldCells)).cells();
-        byte[][] now = requireNonNull(Row.decode(fresh, sources.length)).cells();
+        byte[][] was =
+                requireNonNull(Row.decode(before, old.schema().cellCount())).cells();
+        byte[][] now = requireNonNull(Row.decode(after, sources.length)).cells();
         for (int cell = 0; cell < sources.length; cell++) {
             if (sources[cell] >= 0 && !Arrays.equals(was[sources[cell]], now[cell])) {
                 return false;
@@ -39,9 +41,11 @@ final class SharedColumns {
         return true;
     }
 
-    FileChanges between(byte @Nullable [] old, byte @Nullable [] fresh) {
-        return areAlike(old, fresh)
+    /** Takes rows as they are stored. */
+    FileChanges between(byte @Nullable [] before, byte @Nullable [] after) {
+        return areAlike(old.projection().shownIfAny(before), fresh.projection().shownIfAny(after))
                 ? FileChanges.NONE
-                : new FileChanges(old == null ? 1 : 0, old != null && fresh != null ? 1 : 0, fresh == null ? 1 : 0);
+                : new FileChanges(
+                        before == null ? 1 : 0, before != null && after != null ? 1 : 0, after == null ? 1 : 0);
     }
 }

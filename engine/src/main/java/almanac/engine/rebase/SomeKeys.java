@@ -17,8 +17,8 @@ import almanac.format.rule.Trace;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -49,21 +49,14 @@ public record SomeKeys(
     /** Those whose rows differ between a file and an earlier table's, within the same bound. Columns that the earlier table lacked count as empty. */
     public SomeKeys differingIn(FileLayer one, Table earlier) {
         FileLayer other = earlier.base().file();
-        int[] sources = table.schema().cellsIn(earlier.schema());
+        int[] sources = table.columns().plain().storedCellsIn(table.columnsOf(earlier));
         return picked(one.stack().likelyBytesOf(1) + other.stack().likelyBytesOf(1), some -> {
             List<byte @Nullable []> rows = some.rowsIn(one);
             List<byte @Nullable []> others = some.rowsIn(other);
             return some.where(index -> {
-                Row was = Row.decode(others.get(index), earlier.schema().cellCount());
-                Row row = Row.decode(rows.get(index), sources.length);
-                if (row == null || was == null) {
-                    return row != null || was != null;
-                }
-                List<String> cells = was.texts();
-                return !row.texts()
-                        .equals(Arrays.stream(sources)
-                                .mapToObj(at -> at < 0 ? "" : cells.get(at))
-                                .toList());
+                Row was = Row.decode(others.get(index), earlier.columns().storedCells());
+                Row row = Row.decode(table.projection().shownIfAny(rows.get(index)), sources.length);
+                return !Objects.equals(row, was == null ? null : was.moved(sources));
             });
         });
     }

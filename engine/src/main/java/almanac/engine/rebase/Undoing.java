@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.history.LogPieces;
 import almanac.engine.node.Node;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Key;
 import almanac.format.cells.Row;
 import almanac.format.keyed.Entry;
@@ -36,18 +37,22 @@ final class Undoing {
     private final Replacement replacement;
     private final Overlaid overlaid;
     private final Terms terms;
+    private final Columns columns;
     private final int tableCells;
+
+    /** For each of the stored cells that come back, its position in the table's rows, or -1. */
     private final int[] sources;
+
     private final MergeMeetings out;
 
-    /** @param sources for each of the cells that come back, its position in the table */
-    Undoing(Node node, Prepared was, Table table, int[] sources, MergeMeetings out) {
+    Undoing(Node node, Prepared was, Table table, MergeMeetings out) {
         this.node = node;
         this.replacement = was.replacement();
         this.overlaid = replacement.overlaid();
         this.terms = was.rebased().terms();
-        this.tableCells = table.schema().cellCount();
-        this.sources = sources;
+        this.columns = table.columns();
+        this.tableCells = columns.storedCells();
+        this.sources = replacement.columns().storedCellsIn(columns);
         this.out = out;
     }
 
@@ -65,7 +70,7 @@ final class Undoing {
         node.compute(() -> {
             for (int index = 0; index < traces.size(); index++) {
                 Row row = isNamed.test(index) ? null : Row.decode(rows.next(), tableCells);
-                Row removed = isOnlyRemoved.test(index) ? Row.decode(returning.next(), tableCells) : null;
+                Row removed = isOnlyRemoved.test(index) ? Row.decode(returning.next(), sources.length) : null;
                 if (removed != null) {
                     out.revived.add(keys.list().get(index), traces.get(index).copiesOf(removed, sources, terms.base()));
                 } else if (row != null) {
@@ -92,7 +97,7 @@ final class Undoing {
         Values notes = keys.find(Run.layers(Overlaid.beneath(replacement.notes(), overlaid.notes())));
         Values held = keys.find(Run.layers(keys.table().snapshot().edits()));
         List<byte @Nullable []> rows = keys.rowsIn(fileWithoutMerges());
-        Replay replay = new Replay(replacement.schema(), replacement.presumed(), terms, sources);
+        Replay replay = new Replay(replacement.columns(), replacement.presumed(), terms, columns);
         Map<Key, Replay.State> soFar = resumable(keys, traces, replay);
         List<Replay.OfKey> replays = new ArrayList<>();
         List<Integer> unfinished = new ArrayList<>();
@@ -101,7 +106,7 @@ final class Undoing {
                 Replay.State restored = new Replay.State(
                         requireNonNull(all.get(positions[index])),
                         notes.get(index),
-                        Row.decode(rows.get(index), tableCells));
+                        Row.decode(rows.get(index), sources.length));
                 Value stored = held.get(index);
                 Entry now = stored == null ? Entry.clear(0, tableCells) : stored.entry(tableCells, null);
                 Replay.State resumed = soFar.get(keys.list().get(index));
@@ -122,7 +127,7 @@ final class Undoing {
                 if (replays.get(index).isUnsure()) {
                     unsure.add(keys.list().get(index).text());
                 }
-                Replay.State left = replays.get(index).result(Row.decode(merged.get(positions[index]), tableCells));
+                Replay.State left = replays.get(index).result(Row.decode(merged.get(positions[index]), sources.length));
                 out.entries.add(keys.list().get(index), left.entry());
                 out.notes.add(keys.list().get(index), requireNonNull(left.notes()));
             }
@@ -144,7 +149,7 @@ final class Undoing {
                         index -> new Replay.State(
                                 requireNonNull(entries.get(index)),
                                 notes.get(index),
-                                Row.decode(rows.get(index), tableCells))));
+                                Row.decode(rows.get(index), sources.length))));
     }
 
     private void meetPieces(SomeKeys keys, Key key, Replay.OfKey replay) {
@@ -162,7 +167,7 @@ final class Undoing {
         Values notes = named.find(replacement.file().erasedRows() == 0 ? List.of() : Run.layers(replacement.notes()));
         SomeKeys noted = named.where(index -> {
             Value stored = notes.get(index);
-            return stored != null && Notes.areOfErasedRow(stored, tableCells);
+            return stored != null && Notes.areOfErasedRow(stored, sources.length);
         });
         // A row that a purge put back still has such notes.
         return noted.list().isEmpty() ? 0 : Collections.frequency(noted.rowsIn(fileWithoutMerges()), null);

@@ -7,8 +7,8 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.Scheduler;
 import almanac.format.bytes.CorruptFileException;
+import almanac.format.cells.Columns;
 import almanac.format.cells.KeyHash;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.KeyedFile;
 import almanac.format.keyed.Layer;
@@ -127,12 +127,12 @@ public final class LocalTables {
         });
     }
 
-    public Local open(Schema schema, KeyHash hash, RowStack stack) {
-        return open(schema, hash, stack, StripeSet.ALL);
+    public Local open(Columns columns, KeyHash hash, RowStack stack) {
+        return open(columns, hash, stack, StripeSet.ALL);
     }
 
     /** With only those stripes of the row files, which are whole shards. */
-    public Local open(Schema schema, KeyHash hash, RowStack stack, StripeSet stripes) {
+    public Local open(Columns columns, KeyHash hash, RowStack stack, StripeSet stripes) {
         List<Layer> layers = stack.layers();
         RowSet set = stack.rowSet();
         Local local = new Local(set, stripes);
@@ -145,7 +145,8 @@ public final class LocalTables {
             List<OpenLayer> open = layers.stream()
                     .map(layer -> OpenLayer.of(layer, file -> scheduler.await(requireNonNull(local.held.get(file)))))
                     .toList();
-            local.view = new TableView(0, schema, hash, open, rows == null ? null : scheduler.await(rows));
+            local.view = new TableView(
+                    0, columns::schema, columns.projection(), hash, open, rows == null ? null : scheduler.await(rows));
             return local;
         } catch (RuntimeException e) {
             local.close();

@@ -29,8 +29,7 @@ public enum Growth {
                                     before.exists() ? 0L : 1L,
                                     BYTES,
                                     after.base().file().bytes() - before.bytes());
-                        case COLUMNS -> Map.of(BYTES, after.bytes() - before.bytes());
-                        case EDIT, EXPIRY, RESTORE, DROP, RECOVER -> Map.of();
+                        case COLUMNS, EDIT, EXPIRY, RESTORE, DROP, RECOVER -> Map.of();
                     });
         }
         amounts.values().removeIf(amount -> amount <= 0);

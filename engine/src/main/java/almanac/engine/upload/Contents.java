@@ -21,8 +21,8 @@ sealed interface Contents {
     /** A part that is given by its digest, which is that of this table's last file. */
     record Digest(LastFiles.Known file, Table table) implements Contents {}
 
-    /** The rows and edits of an earlier version, with some more columns. */
-    record Version(History.Pinned source, List<String> moreColumns) implements Contents {}
+    /** The rows and edits of an earlier version. */
+    record Version(History.Pinned source) implements Contents {}
 
     /** No rows, for an undo of the upload that made the table. */
     record Nothing() implements Contents {}

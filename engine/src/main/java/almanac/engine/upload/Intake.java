@@ -14,7 +14,6 @@ import almanac.engine.protocol.UploadPlan;
 import almanac.format.cells.InertCells;
 import almanac.format.cells.Names;
 import almanac.format.cells.Schema;
-import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -87,8 +86,7 @@ final class Intake implements AutoCloseable {
     }
 
     private List<String> tableColumns(Upload upload) {
-        Table table = node.table(upload.table());
-        return table.exists() ? table.schema().columns() : List.of();
+        return upload.columns().expected(node.table(upload.table()));
     }
 
     <T> RowParser.Reading<T> read(

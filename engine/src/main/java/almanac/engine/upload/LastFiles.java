@@ -162,9 +162,12 @@ public final class LastFiles {
                 || !(upload.plan() instanceof UploadPlan.Replace)
                 // A review is rebuilt from its parts.
                 || upload.options().reviews()
+                || upload.columns().renamesAny(table)
                 || new NextShards(node, upload).areAskedToChange()
-                || !upload.columns().renames(table).isEmpty()
-                || !upload.columns().schemaFor(table, table.schema().columns()).equals(table.schema())
+                || !upload.columns()
+                        .areLikeTables(
+                                table,
+                                upload.columns().schemaFor(table, table.schema().columns()))
                 || (known.rows() == 0 && !upload.options().allowEmpty())
                 || node.damage().survey(upload.table(), PreviousFile.checkFor(upload)) != null) {
             throw unknown();

@@ -89,7 +89,7 @@ final class Receiver {
         RowParser.Reading<RowFile.Frames> reading = intake.read(
                 upload,
                 schema,
-                rules(),
+                rules(schema),
                 () -> new Matched.Handler(likeness.packingFor(schema, packing).packer()));
         long heldBytes = (long) HELD_DIFFERENCE_FACTOR * node.sizes().keyedBytes();
         HeldDifference held =
@@ -168,10 +168,10 @@ final class Receiver {
     }
 
     /** Of an export that is saved as edits, only the changed cells are new. They are checked as they become edits. */
-    private ColumnRules rules() {
+    private ColumnRules rules(Schema schema) {
         return upload.plan() instanceof UploadPlan.AsEdits
                 ? ColumnRules.NONE
-                : upload.columns().rules(node.table(upload.table()));
+                : upload.columns().rulesFor(node.table(upload.table()), schema);
     }
 
     private <T> Optional<RowParser.Chunk<T>> next(RowParser.Reading<T> reading, RowFileWriter files, Runnable check) {

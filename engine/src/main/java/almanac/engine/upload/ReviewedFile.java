@@ -37,7 +37,7 @@ record ReviewedFile(
 
     /** Whether it must be built anew for a later table. */
     boolean isOutdatedBy(Table later) {
-        return later.widenedAt() > table.widenedAt();
+        return later.hasOtherColumnsThan(table);
     }
 
     boolean hasMergesOf(Table later) {

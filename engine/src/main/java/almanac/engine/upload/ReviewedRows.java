@@ -144,6 +144,6 @@ record ReviewedRows(Node node, Upload upload, ReviewedFile file, Charge charge) 
                         0,
                         was.commit(),
                         List.of()),
-                new Base(0, 0, Base.Live.of(replacement.schema(), replacement.fileOver(table)), List.of(), 0));
+                new Base(0, 0, Base.Live.of(replacement.columns(), replacement.fileOver(table)), List.of(), 0));
     }
 }

@@ -69,13 +69,8 @@ final class SmallFiles {
         List<String> header = intake.header(draft);
         Table table = node.table(draft.table());
         Schema schema = draft.columns().schemaFor(table, header);
-        ColumnRules rules = node.placement(draft.table())
-                .policy()
-                .effectiveRules()
-                .renamed(draft.columns().renames(table));
-        if (!draft.columns().lacking(table, header).isEmpty()) {
-            return null;
-        }
+        ColumnRules rules =
+                draft.columns().rulesFor(node.placement(draft.table()).policy().effectiveRules(), table, schema);
         Packing packing = new Packing(table.hash());
         RowParser.Reading<RowFile.Frames> reading =
                 intake.read(draft, schema, rules, () -> new Matched.Handler(packing.packer()));
@@ -96,8 +91,7 @@ final class SmallFiles {
         RowParser.Totals totals = node.await(reading.end());
         FileRef file = new FileBuilder(node, draft, table.snapshot().seed()).sort(List.of(rows));
         Replacement built = Replacement.of(
-                        schema,
-                        draft.columns().renames(table),
+                        draft.columns().afterReplace(table, schema),
                         FileLayer.keyed(new FileSet(List.of(file)), !totals.endsInsideLine()))
                 .skipping(RowParser.Totals.skippedIn(List.of(totals)));
         return file.length() > roomBytes

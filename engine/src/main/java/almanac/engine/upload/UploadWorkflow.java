@@ -186,7 +186,7 @@ final class UploadWorkflow {
         return new Contents.Parts(schema, parts, fresh);
     }
 
-    /** Sees the upload to its end. Columns that are added meanwhile change every row and entry, so the file is then built again. So is a merge that is overtaken. */
+    /** Sees the upload to its end. It starts over from its rows if the columns change meanwhile, and so does a merge that is overtaken. */
     Outcome commit(Contents contents) {
         List<PointerStore.Condition> pins = contents instanceof Contents.Version version
                 ? List.of(version.source().claim().guard())
@@ -257,7 +257,7 @@ final class UploadWorkflow {
     /** As {@link #checkedTable}, for work that was done on an earlier table. */
     private Table tableAfter(Table earlier) {
         Table table = checkedTable();
-        if (table.widenedAt() > earlier.widenedAt()) {
+        if (table.hasOtherColumnsThan(earlier)) {
             throw new OutdatedException();
         }
         return table;

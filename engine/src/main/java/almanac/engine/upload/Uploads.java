@@ -10,7 +10,6 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
-import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Problem;
 import almanac.engine.core.Request;
 import almanac.engine.core.TableName;
@@ -20,7 +19,9 @@ import almanac.engine.port.Body;
 import almanac.engine.port.DigestKind;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowParser;
+import almanac.engine.protocol.ColumnChanges;
 import almanac.engine.protocol.KeyedWrites;
+import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Received;
 import almanac.engine.protocol.RuleOptions;
@@ -29,10 +30,14 @@ import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadOptions;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
+import almanac.format.cells.ColumnChange;
+import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -48,15 +53,15 @@ public final class Uploads {
     /** Offered only to have the base recorded. The upload is judged when its file follows, so that a refusal is of that file. */
     private static final String NO_FILE = "0".repeat(64);
 
-    private static final int TRIES_TO_ADD = 4;
-
     private record Replace(String kind, UploadOptions options) {}
 
     private record Restore(long version, long undo, UploadOptions options) {}
 
     private record Undo(long undone) {}
 
-    private record AddColumns(List<String> add) {}
+    /** Release 0.3.0 knew a change by the columns that it adds. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    private record ChangeColumns(List<String> add, List<String> remove, List<Rename> rename) {}
 
     private final Node node;
     private final UploadLog log;
@@ -144,9 +149,13 @@ public final class Uploads {
         return restore(table, Request.of(caller, restore), restore);
     }
 
-    /** Restores the version before an upload, and rebases the edits since. Those made during it are in that version. */
+    /** Restores the version before an upload, and rebases the edits since. Those made during it are in that version. A change of columns is just reversed. */
     public UploadResult undo(TableName table, Caller caller, long upload) {
         Request request = Request.of(caller, new Undo(upload));
+        node.catalog().sync();
+        if (node.table(table).lineage().columns().requestOf(upload) != null) {
+            return changeColumns(table, request, null, upload);
+        }
         Restore restore;
         try {
             restore = undoing(table, upload);
@@ -170,39 +179,23 @@ public final class Uploads {
         }
     }
 
-    /** Adds empty columns, by writing the table anew. Edits go on meanwhile, and merges wait. Returns the version. */
-    public long addColumns(TableName table, Caller caller, List<String> names) {
-        if (names.isEmpty()) {
-            throw ErrorCode.INVALID_REQUEST.because("Name at least one column to add.");
+    /** Adds, removes and renames columns in one commit, which reads and writes no row. */
+    public UploadResult changeColumns(TableName table, Caller caller, ColumnChange change) {
+        ColumnChanges.check(change);
+        List<Rename> renames = change.renamed().stream()
+                .sorted(Comparator.comparing(Rename::from))
+                .toList();
+        return changeColumns(
+                table, Request.of(caller, new ChangeColumns(change.added(), change.removed(), renames)), change, 0);
+    }
+
+    private UploadResult changeColumns(TableName table, Request request, @Nullable ColumnChange change, long undone) {
+        Outcome outcome = log.writes()
+                .send(table, new Operation.ChangeColumns(request, Ids.next(node.scheduler()), change, undone));
+        if (outcome instanceof Outcome.Refused(Problem problem)) {
+            throw new AlmanacException(problem);
         }
-        KeyChoice.checkColumns(names);
-        Request request = Request.of(caller, new AddColumns(names));
-        Function<UploadWorkflow, Outcome> work = workflow -> {
-            Table current = workflow.checkedTable();
-            if (!current.exists()) {
-                throw table.notFound();
-            }
-            for (String name : names) {
-                if (Schema.indexOf(current.schema().columns(), name) >= 0) {
-                    throw ErrorCode.CONFLICT
-                            .because("The table has a column " + Problem.quote(name) + " already.")
-                            .with("version", current.version());
-                }
-            }
-            KeyChoice.checkColumns(current.schema().plus(names).columns());
-            return bringBack(workflow, workflow.upload().base(), names);
-        };
-        try (MergePause pause = new MergePause(node, table)) {
-            pause.begin();
-            for (int tries = 1; ; tries++) {
-                Upload draft = log.draft(table, Upload.Kind.COLUMNS, request, UploadOptions.ofRestore(null, false));
-                Outcome.Ended end = attempt(draft, () -> null, work);
-                // A merge that was about to commit doesn't see the pause.
-                if (end.state() != Upload.State.ABORTED || tries == TRIES_TO_ADD) {
-                    return end.orThrow().version();
-                }
-            }
-        }
+        return ((Outcome.Ended) outcome).orThrow();
     }
 
     private Upload draft(TableName table, Caller caller, UploadOptions options, Encoding sent) {
@@ -217,7 +210,6 @@ public final class Uploads {
     }
 
     private Restore undoing(TableName table, long upload) {
-        node.catalog().sync();
         Tenure tenure = node.table(table).lineage().tenure();
         if (tenure.upload() == upload && upload != 0) {
             // Its outcome may have expired.
@@ -314,16 +306,16 @@ public final class Uploads {
                 // The upload made the table, so only the edits since are left.
                 return workflow.commit(new Contents.Nothing());
             }
-            return bringBack(workflow, restore.version(), List.of());
+            return bringBack(workflow, restore.version());
         };
         return attempt(draft, () -> null, work).orThrow();
     }
 
-    private Outcome bringBack(UploadWorkflow workflow, long version, List<String> moreColumns) {
+    private Outcome bringBack(UploadWorkflow workflow, long version) {
         TableName table = workflow.upload().table();
         try (History.Pinned source = history.pin(table, version)) {
             history.checkFile(table, version);
-            return workflow.commit(new Contents.Version(source, moreColumns));
+            return workflow.commit(new Contents.Version(source));
         }
     }
 

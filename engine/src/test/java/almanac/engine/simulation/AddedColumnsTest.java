@@ -12,6 +12,7 @@ import almanac.engine.history.History;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
+import almanac.format.cells.ColumnChange;
 import almanac.format.keyed.Run;
 import java.util.List;
 import java.util.Map;
@@ -142,8 +143,10 @@ class AddedColumnsTest {
                     .hasSize(edits);
             assertRefused(
                     ErrorCode.CONFLICT,
-                    () -> scene.call(engine ->
-                            engine.builder().uploads().addColumns(TABLE, new Caller("", "again"), List.of("B"))));
+                    () -> scene.call(engine -> engine.builder()
+                            .uploads()
+                            .changeColumns(TABLE, new Caller("", "again"), ColumnChange.adding(List.of("B")))
+                            .version()));
         });
     }
 
@@ -180,9 +183,8 @@ class AddedColumnsTest {
     }
 
     /** A file of a run is made in memory, so its size shows whether the work was cut by what the edits become. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void editsThatManyColumnsWidenAreWrittenInPieces(boolean byFile) {
+    @Test
+    void editsThatManyColumnsWidenAreWrittenInPieces() {
         Settings.Sizes sizes =
                 new Settings.Sizes(100, 100, 8000, 32_000, hasRowFiles ? 100 : 32_000, 32_000, 200_000, 20);
         Scene.withSizes(sizes, 50, scene -> {
@@ -195,14 +197,10 @@ class AddedColumnsTest {
             List<String> names =
                     IntStream.range(0, 200).mapToObj(column -> "c" + column).toList();
 
-            if (byFile) {
-                scene.replace(
-                        "allow_schema_change=true&allow_shrink=true",
-                        "id,a," + String.join(",", names),
-                        "k0,1" + ",".repeat(names.size()));
-            } else {
-                ColumnChangesTest.add(scene, names.toArray(String[]::new));
-            }
+            scene.replace(
+                    "allow_schema_change=true&allow_shrink=true",
+                    "id,a," + String.join(",", names),
+                    "k0,1" + ",".repeat(names.size()));
 
             List<Run> runs = scene.call(engine ->
                     new History(engine.node()).latest(TABLE).snapshot().edits());
@@ -231,8 +229,10 @@ class AddedColumnsTest {
     }
 
     private static long add(Scene scene, String column) {
-        return scene.call(engine ->
-                engine.builder().uploads().addColumns(TABLE, new Caller("", "add " + column), List.of(column)));
+        return scene.call(engine -> engine.builder()
+                .uploads()
+                .changeColumns(TABLE, new Caller("", "add " + column), ColumnChange.adding(List.of(column)))
+                .version());
     }
 
     private static List<String> held(Scene scene) {

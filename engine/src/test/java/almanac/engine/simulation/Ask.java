@@ -44,9 +44,17 @@ final class Ask {
      * @param openedAt the version at its first try
      * @param order the place of that try among all openings
      * @param millis when this try was opened
+     * @param version the table's then, whose names its rules have
      */
     record Opening(
-            long upload, long base, long openedAt, long order, long millis, boolean overwrite, EditPolicy policy) {}
+            long upload,
+            long base,
+            long openedAt,
+            long order,
+            long millis,
+            long version,
+            boolean overwrite,
+            EditPolicy policy) {}
 
     final Ledger ledger;
     final Binding binding;
@@ -111,7 +119,7 @@ final class Ask {
     UploadOptions options() {
         return switch (intent) {
             case Intent.Restore restore -> UploadOptions.ofRestore(restore.base(), restore.refuse());
-            case Intent.AddColumn _ -> UploadOptions.ofRestore(null, false);
+
             default -> ((Intent.Replace) intent).options();
         };
     }
@@ -143,7 +151,15 @@ final class Ask {
         Placement settings = ledger.settings;
         boolean overwrite = Objects.requireNonNullElse(options().overwriteEdits(), settings.overwriteEdits());
         EditPolicy own = new EditPolicy(rule().onClash(), null, rule().allowShrink());
-        return new Opening(upload, base, openedAt, order, ledger.nowMillis(), overwrite, own.or(settings.policy()));
+        return new Opening(
+                upload,
+                base,
+                openedAt,
+                order,
+                ledger.nowMillis(),
+                ledger.now().version(),
+                overwrite,
+                own.or(settings.policy()));
     }
 
     @Override

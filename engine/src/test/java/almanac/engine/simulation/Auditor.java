@@ -26,6 +26,7 @@ import almanac.engine.protocol.UploadOptions;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.Decoder;
 import almanac.format.cells.Cells;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Key;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
@@ -54,6 +55,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -203,7 +205,7 @@ final class Auditor {
         UploadOptions options = ask.options();
         if (options.base() != null) {
             assertThat(upload.base()).as("the base of %s", ask).isEqualTo(options.base());
-        } else if (binding.base == null || upload.resumable() || ask.intent instanceof Intent.AddColumn) {
+        } else if (binding.base == null || upload.resumable()) {
             assertThat(upload.base())
                     .as("the base of %s", ask)
                     .isEqualTo(ask.ledger.now().version());
@@ -350,6 +352,17 @@ final class Auditor {
     private void purged(Ledger ledger, Pointer pointer) {
         Table table = tableAt(pointer.snapshot());
         Set<String> staying = rowsOf(table, table.base().file().layers()).keySet();
+        if (table.exists() && table.projection().removesAny()) {
+            met.merge("purged columns", 1, Integer::sum);
+            rowsOf(
+                    table,
+                    table.layers(),
+                    cells -> assertThat(cells)
+                            .as("a purged row")
+                            .isEqualTo(Cells.resized(
+                                    table.projection().erased(cells),
+                                    Cells.decode(cells).size())));
+        }
         ledger.purge(ledger.now().purge(staying, key -> notesErasedRow(table, key)));
         // A purge cuts off exports.
         pinned.values().removeIf(saved -> saved.ledger() == ledger);
@@ -364,7 +377,7 @@ final class Auditor {
                 .anyMatch(notes -> notes != null
                         && Notes.areOfErasedRow(
                                 new Value(Layer.Kind.INSERTS, notes),
-                                table.schema().cellCount()));
+                                table.columns().storedCells()));
     }
 
     private static void checkRows(Ledger ledger, Map<String, Map<String, String>> saved) {
@@ -373,14 +386,15 @@ final class Auditor {
         Stream.concat(saved.keySet().stream(), model.rows().keySet().stream())
                 .filter(key -> !Objects.equals(saved.get(key), model.rows().get(key)))
                 .forEach(key -> {
-                    throw new AssertionError("%s of %s at version %d is saved as %s, not as %s: %s"
+                    throw new AssertionError("%s of %s at version %d is saved as %s, not as %s: %s%s"
                             .formatted(
                                     key,
                                     ledger.name,
                                     model.version(),
                                     saved.get(key),
                                     model.rows().get(key),
-                                    replaced == null ? model.edited().get(key) : replaced.explain(key)));
+                                    replaced == null ? model.edited().get(key) : replaced.explain(key),
+                                    ledger.storyOf(key)));
                 });
     }
 
@@ -398,10 +412,12 @@ final class Auditor {
     /** An upload leaves the order and spelling of the columns, unless it began before there was a table. */
     private void checkSpelling(Ledger ledger, Schema before, Table table) {
         Commit commit = table.snapshot().commit();
-        if (!Objects.equals(before, table.base().schema())) {
+        if (!Objects.equals(before, table.base().schema())
+                || table.lineage().columns().changedAt() == table.version()) {
             ledger.columnsChangedAt = table.version();
         }
         if (commit.kind() == Commit.Kind.REPLACE
+                && !followsAChange(table)
                 && ledger.at(opened.get(commit.upload()).base()).exists()) {
             List<String> columns = table.schema().columns();
             Map<String, String> renames = asks.get(commit.tokens().getFirst()).renames();
@@ -428,13 +444,19 @@ final class Auditor {
                 when new Gates(ledger.settings.policy()).refuse(batch, now) ->
                     throw ErrorCode.RULE_VIOLATION.because("");
                 case Batch batch -> now.edit(snapshot.version(), batch.steps());
-                case Intent.AddColumn(String name) -> now.addColumn(name);
+                case Intent.ChangeColumns _, Intent.UndoColumns _ -> {
+                    boolean bringsBack = ask.intent instanceof Intent.UndoColumns
+                            && !commit.details().columns().added().isEmpty();
+                    met.merge(bringsBack ? "column brought back" : "columns changed", 1, Integer::sum);
+                    yield ledger.columnsAt(ledger.lastStep())
+                            .tableWith(ledger.columnsAfter(ask.intent, ledger.lastStep()));
+                }
                 case Intent.Create(Model shape) -> now.exists() ? null : now.create(shape);
                 case Intent.Drop _ -> now.exists() ? now.drop() : null;
                 case Intent.Replace replace
                 when replace.options().ruleOptions().mode() == RuleOptions.Mode.EDITS -> {
                     meetAsEdits(ask);
-                    steps = ledger.handEdited(ask, now).steps;
+                    steps = ledger.handEdited(ask, ledger.lastStep()).steps;
                     yield now.edit(snapshot.version(), steps);
                 }
                 case Intent.Replace _, Intent.Restore _ -> {
@@ -451,8 +473,7 @@ final class Auditor {
                                 1,
                                 Integer::sum);
                     }
-                    if (now.version() > opened.get(commit.upload()).base()
-                            && saved.widenedAt() > opened.get(commit.upload()).base()) {
+                    if (followsAChange(saved)) {
                         met.merge("upload over a column", 1, Integer::sum);
                     }
                     met.merge("repeats", replaced.isRepeat ? 1 : 0, Integer::sum);
@@ -476,7 +497,13 @@ final class Auditor {
         long since =
                 Math.max(ask.binding.sinceMillis, ledger.stepOf(now.version()).sinceMillis());
         ledger.add(new Ledger.Step(
-                next, commit.kind(), edits, replaced, ledger.idsAfter(ask, next), cluster.world.nowMillis(), since));
+                next,
+                commit.kind(),
+                edits,
+                replaced,
+                ledger.idsAfter(ask, next, replaced),
+                cluster.world.nowMillis(),
+                since));
     }
 
     /** Once its pointer says that no deadline is left. */
@@ -543,6 +570,28 @@ final class Auditor {
         return lineage.wholeAt() == saved.version() && lineage.tenure().version() < saved.version();
     }
 
+    /** Whether the columns were changed while the upload that made this version was open, or after its base. */
+    private boolean followsAChange(Table saved) {
+        Upload upload = opened.get(saved.snapshot().commit().upload());
+        return saved.lineage().columns().stepsAfter(upload.base()).stream()
+                .anyMatch(step -> step.version() < saved.version());
+    }
+
+    private static Map<String, String> shown(Table table, byte[] stored) {
+        Columns columns = table.columns();
+        List<String> cells = Cells.decode(stored);
+        assertThat(cells.size())
+                .as("the cells of a stored row")
+                .isBetween(columns.storedCells() - columns.addedCells(), columns.storedCells());
+        List<Long> ids = columns.cellIds();
+        return Model.row(
+                table.schema(),
+                columns.plain().cellIds().stream()
+                        .map(ids::indexOf)
+                        .map(cell -> cell < cells.size() ? cells.get(cell) : "")
+                        .toList());
+    }
+
     /** Where it is in doubt whose hours were over, the saved file tells. */
     private Replaced meet(Ask ask, Table saved) {
         long upload = saved.snapshot().commit().upload();
@@ -568,16 +617,22 @@ final class Auditor {
 
     /** Reads each file whole and lays the layers over each other, so that it shares no merging with the engine. */
     private Map<String, Map<String, String>> rowsOf(Table table, List<Layer> layers) {
+        return rowsOf(table, layers, _ -> {});
+    }
+
+    /** Shows each stored row on the way, those too that others hide. */
+    private Map<String, Map<String, String>> rowsOf(Table table, List<Layer> layers, Consumer<byte[]> stored) {
         Map<String, Map<String, String>> rows = new TreeMap<>();
         Map<String, byte[]> fileRows = new TreeMap<>();
         for (FileRef file : table.base().file().rowSet().files()) {
             RowFile.read(file, cluster.objects.read(file), at -> {
                 while (at.next()) {
                     fileRows.put(new String(at.key(), UTF_8), at.value());
+                    stored.accept(at.value());
                 }
             });
         }
-        fileRows.forEach((key, cells) -> rows.put(key, Model.row(table.schema(), Cells.decode(cells))));
+        fileRows.forEach((key, cells) -> rows.put(key, shown(table, cells)));
         for (Layer layer : layers.reversed()) {
             for (FileRef file : layer.files().files()) {
                 byte[] bytes = cluster.objects.read(file);
@@ -589,10 +644,11 @@ final class Auditor {
                     String key = new String(bytes, records.position(), keyLength, UTF_8);
                     byte[] cells = new Value(layer.kind(), Arrays.copyOfRange(bytes, end - valueLength, end))
                             .cellsOver(fileRows.get(key));
+                    Stream.ofNullable(cells).forEach(stored);
                     if (layer.kind().isOfFile()) {
                         fileRows.put(key, cells);
                     }
-                    rows.compute(key, (_, _) -> cells == null ? null : Model.row(table.schema(), Cells.decode(cells)));
+                    rows.compute(key, (_, _) -> cells == null ? null : shown(table, cells));
                     records = new Decoder(bytes, end);
                 }
             }

@@ -12,6 +12,7 @@ import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.UploadResult;
+import almanac.format.cells.ColumnChange;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -79,13 +80,14 @@ class ColumnChangesTest {
     }
 
     @Test
-    void exportIsNotSavedAsEditsAcrossARestoreThatSwapsItsColumns() {
+    void exportThatIsSavedAsEditsFollowsARestoreThatSwapsItsColumns() {
         play(scene -> {
             scene.replace("", "id,a,b", "k,1,1");
             scene.replace("rename=a:b,b:a", "id,b,a", "k,1,1");
             restore(scene, 1, null);
 
-            assertRefused(ErrorCode.CONFLICT, () -> scene.replace("mode=edits&base=2", "id,b,a", "k,mine,1"));
+            scene.replace("mode=edits&base=2", "id,b,a", "k,mine,1");
+            assertThat(rows(scene)).containsExactly(Map.of("id", "k", "a", "mine", "b", "1"));
         });
     }
 
@@ -146,14 +148,16 @@ class ColumnChangesTest {
     }
 
     @Test
-    void rowsThatWereSavedBeforeASwapAreHeldAgainstTheRulesOfTheColumnsThatTheyGoInto() {
+    void rowsThatWereSavedBeforeASwapFollowTheirColumnsAsTheRulesDo() {
         play(scene -> {
             scene.replace("", "id,a,b", "k,1,2");
             setRule(scene, "a", NUMBER);
             long merge = openWith(scene, "mode=merge", "id,a,b", "k,1,text");
             scene.replace("rename=a:b,b:a", "id,b,a", "k,1,2");
 
-            assertRefused(ErrorCode.RULE_VIOLATION, () -> commit(scene, merge));
+            commit(scene, merge);
+            assertThat(rows(scene)).containsExactly(Map.of("id", "k", "b", "1", "a", "text"));
+            assertThat(rules(scene)).isEqualTo(Map.of("b", NUMBER));
         });
     }
 
@@ -205,7 +209,7 @@ class ColumnChangesTest {
     }
 
     @Test
-    void undoBringsBackAnEditOfAColumnThatWasAddedAgainAfterAPut() {
+    void undoBringsBackAnEditOfAColumnBesideTheOneThatHasTakenItsName() {
         play(scene -> {
             scene.replace("", "id,price,owner", "jug,10,file");
             scene.patch("jug", "owner=mine");
@@ -215,7 +219,8 @@ class ColumnChangesTest {
 
             scene.undo(wrong);
 
-            assertThat(rows(scene)).containsExactly(Map.of("id", "jug", "price", "9", "owner", "mine"));
+            assertThat(rows(scene))
+                    .containsExactly(Map.of("id", "jug", "price", "9", "owner", "mine", "owner (added since)", ""));
         });
     }
 
@@ -246,8 +251,12 @@ class ColumnChangesTest {
         return scene.call(engine -> engine.builder().uploads().restore(TABLE, caller(scene), version, base, false));
     }
 
-    static void add(Scene scene, String... columns) {
-        scene.call(engine -> engine.builder().uploads().addColumns(TABLE, caller(scene), List.of(columns)));
+    static UploadResult add(Scene scene, String... columns) {
+        return change(scene, ColumnChange.adding(List.of(columns)));
+    }
+
+    static UploadResult change(Scene scene, ColumnChange change) {
+        return scene.call(engine -> engine.builder().uploads().changeColumns(TABLE, caller(scene), change));
     }
 
     static Map<String, ColumnRule> rules(Scene scene) {

@@ -8,11 +8,14 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.ColumnRule;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.protocol.UploadResult;
+import almanac.format.cells.ColumnChange;
+import almanac.format.cells.Rename;
 import almanac.reference.Seeds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -49,33 +52,39 @@ class ColumnHistoriesTest {
                         "kept under a free name",
                         "undo refused",
                         "merge over renames",
-                        "merge breaks a moved rule",
-                        "upload keeps a column");
+                        "upload keeps a column",
+                        "upload loses a column",
+                        "patch comes back",
+                        "rule comes back");
     }
 
-    /** An upload in parts, with the rules and columns of its opening. */
-    private record Open(
-            long id, boolean isMerge, Map<String, String> row, Map<Integer, Long> rules, HiddenColumns at) {}
+    /** An upload in parts, with its cells by id. */
+    private record Open(long id, boolean isMerge, Map<String, String> row, HiddenColumns at) {}
+
+    private record Change(UploadResult result, Map<String, String> before, Map<String, String> after) {}
 
     private static final class Story {
         final Scene scene;
         final Dice dice;
         final Map<String, Integer> met;
-        final Map<Integer, Long> rules = new HashMap<>();
+        final Map<String, Long> rules = new HashMap<>();
         /** By version, those of the last two tenures. */
         final TreeMap<Long, HiddenColumns> past = new TreeMap<>();
 
         HiddenColumns table = new HiddenColumns();
         int counter;
+
         UploadResult last;
         boolean isLastARestore;
         // What came since that one.
-        final Set<Integer> laterPatches = new TreeSet<>();
-        final Set<Integer> laterColumns = new TreeSet<>();
-        Set<Integer> columnsAtFirstMerge;
+        final Set<String> laterPatches = new TreeSet<>();
+        final List<Change> laterChanges = new ArrayList<>();
+        final List<Merge> laterMerges = new ArrayList<>();
 
         Open open;
-        final Set<Integer> addedWhileOpen = new TreeSet<>();
+        final Set<String> changedWhileOpen = new TreeSet<>();
+
+        private record Merge(Map<String, String> row, Set<String> shown) {}
 
         Story(Scene scene, Dice dice, Map<String, Integer> met) {
             this.scene = scene;
@@ -85,25 +94,33 @@ class ColumnHistoriesTest {
 
         void play() {
             scene.auditor.stop();
-            NAMES.forEach(name -> table.ids.put(name, ++counter));
-            table.names.addAll(List.of("a", "b"));
-            sendFile("");
+            List.of("a", "b").forEach(name -> table.names.put(newId(), name));
+            sendFile(List.of());
             last = null;
             check();
             List<Runnable> steps = List.of(
                     this::replace,
                     this::replace,
-                    this::add,
+                    this::change,
+                    this::change,
+                    this::undoChange,
                     this::patch,
                     this::patch,
                     this::setRule,
                     this::swapAroundAMerge,
+                    this::removeAndBringBack,
                     this::restore,
                     this::undo,
                     this::openOrCommit,
                     this::openOrCommit);
             for (int step = 0; step < STEPS; step++) {
-                dice.among(steps).run();
+                inTurn(dice.among(steps));
+            }
+        }
+
+        void inTurn(Runnable... steps) {
+            for (Runnable step : steps) {
+                step.run();
                 check();
             }
         }
@@ -116,67 +133,110 @@ class ColumnHistoriesTest {
                 rows.put(cells.remove("id"), cells);
             });
             assertThat(rows).isEqualTo(Map.of("patched", table.patchedRow(), "merged", table.byName(table.merged)));
+
             Map<String, Long> lengths = new TreeMap<>();
             ColumnChangesTest.rules(scene).forEach((name, rule) -> lengths.put(name, rule.maxLength()));
-            lengths.keySet().retainAll(table.names);
-            assertThat(lengths).as("the rules").isEqualTo(table.liveOf(rules));
+            assertThat(lengths).as("the rules").isEqualTo(table.shownOf(rules));
             past.put(scene.front.engine.node().pointer(TABLE).get().version(), table.copy());
         }
 
-        /** It renames, swaps, removes and adds columns. */
-        void replace() {
-            // An open merge fits only as long as the names stay the same.
-            boolean onlySwaps = open != null && dice.chance(0.7);
-            List<String> targets = new ArrayList<>(onlySwaps ? List.of() : freeNames());
-            List<String> moving = table.names.stream()
+        /** Renames, swaps, removes and adds columns of the model. */
+        ColumnChange roll(boolean onlySwaps) {
+            Map<String, String> was = Map.copyOf(table.names);
+            List<String> removed = new ArrayList<>();
+            if (!onlySwaps && dice.chance(0.4) && was.size() > 1) {
+                removed.add(table.names.remove(dice.among(table.ids())));
+            }
+            List<String> targets = new ArrayList<>(onlySwaps ? List.of() : freeNames(was));
+            List<String> moving = table.ids().stream()
                     .filter(_ -> onlySwaps || dice.chance(0.5))
                     .toList();
-            targets.addAll(moving);
-            Map<Integer, String> next = new TreeMap<>();
-            List<String> renames = new ArrayList<>();
-            for (String name : moving) {
-                String target = targets.remove(dice.below(targets.size()));
-                if (!target.equals(name)) {
-                    next.put(table.ids.get(name), target);
-                    renames.add(name + ":" + target);
-                }
+            moving.forEach(id -> targets.add(was.get(id)));
+            moving.forEach(id -> table.names.put(id, targets.remove(dice.below(targets.size()))));
+            List<Rename> renames = moving.stream()
+                    .filter(id -> !was.get(id).equals(table.names.get(id)))
+                    .map(id -> new Rename(was.get(id), table.names.get(id)))
+                    .toList();
+
+            // In a file, the name of a column that it removes would keep that column.
+            List<String> added = new ArrayList<>();
+            if (!onlySwaps && dice.chance(0.4) && !targets.isEmpty()) {
+                added.add(dice.among(targets));
+                table.names.put(newId(), added.getFirst());
             }
-            if (open != null && open.isMerge()) {
-                table.copy().move(next, open.rules(), () -> 0);
-            }
-            table.move(next, rules, () -> ++counter);
-            if (!onlySwaps && dice.chance(0.3) && table.names.size() > 1) {
-                table.patched.remove(table.ids.get(table.names.remove(dice.below(table.names.size()))));
-            }
-            if (!onlySwaps && dice.chance(0.4) && !freeNames().isEmpty()) {
-                String name = dice.among(freeNames());
-                // A column that this very file removes would stay.
-                if (!table.filed.containsKey(table.ids.get(name))) {
-                    table.names.add(name);
-                }
-            }
+            return new ColumnChange(added, removed, renames);
+        }
+
+        void replace() {
+            ColumnChange change = roll(open != null && dice.chance(0.7));
             if (open != null && !open.isMerge()) {
                 open = null;
             }
-            sendFile("&rename=" + String.join(",", renames));
+            sendFile(change.renamed());
+        }
+
+        void change() {
+            Map<String, String> before = Map.copyOf(table.names);
+            ColumnChange change = roll(false);
+            if (!before.equals(table.names)) {
+                changed(ColumnChangesTest.change(scene, change), before);
+            }
+        }
+
+        void changed(UploadResult result, Map<String, String> before) {
+            laterChanges.add(new Change(result, before, Map.copyOf(table.names)));
+            Stream.concat(before.keySet().stream(), table.ids().stream())
+                    .filter(id -> before.containsKey(id) != table.names.containsKey(id))
+                    .forEach(changedWhileOpen::add);
+        }
+
+        void removeAndBringBack() {
+            inTurn(this::change, this::patch, this::undoChange);
+        }
+
+        void undoChange() {
+            if (laterChanges.isEmpty()) {
+                return;
+            }
+            Change change = dice.chance(0.5) ? laterChanges.getLast() : dice.among(laterChanges);
+            Map<String, String> before = Map.copyOf(table.names);
+            Map<String, String> names = new TreeMap<>(before);
+            Set<String> others = new TreeSet<>(before.keySet());
+            Stream.concat(change.before().keySet().stream(), change.after().keySet().stream())
+                    .filter(id -> !Objects.equals(
+                            change.before().get(id), change.after().get(id)))
+                    .filter(id -> change.after().containsKey(id) == before.containsKey(id))
+                    .forEach(id -> {
+                        names.compute(id, (_, _) -> change.before().get(id));
+                        others.remove(id);
+                    });
+            if (names.equals(before)) {
+                assertRefused(ErrorCode.CONFLICT, () -> scene.undo(change.result()));
+            } else if (!names.isEmpty() && (open == null || open.isMerge())) {
+                table.show(ColumnIds.withFreeNames(names, others));
+                changed(scene.undone(change.result()), before);
+                names.keySet().removeAll(before.keySet());
+                count("patch comes back", names.keySet().stream().anyMatch(table.patched::containsKey));
+                count("rule comes back", names.keySet().stream().anyMatch(rules::containsKey));
+            }
         }
 
         /** Its edited cells never change, so nothing clashes. */
-        void sendFile(String options) {
-            Map<Integer, String> filed = new HashMap<>();
-            Map<Integer, String> merged = new HashMap<>();
-            for (String name : table.names) {
-                int id = table.ids.get(name);
+        void sendFile(List<Rename> renames) {
+            Map<String, String> filed = new HashMap<>();
+            Map<String, String> merged = new HashMap<>();
+            for (String id : table.ids()) {
                 filed.put(id, table.patched.containsKey(id) ? table.filed.getOrDefault(id, "") : cell(id));
                 merged.put(id, cell(id));
             }
-            table.filed.clear();
-            table.filed.putAll(filed);
-            table.meetFile(merged);
+            table.meetFile(filed, merged);
+            String pairs = renames.stream()
+                    .map(rename -> rename.from() + ":" + rename.to())
+                    .collect(Collectors.joining(","));
             began(
                     scene.replace(
-                            "allow_schema_change=true&on_clash=file" + (options.endsWith("=") ? "" : options),
-                            lines(Map.of("patched", table.byName(filed), "merged", table.byName(merged)))),
+                            "allow_schema_change=true&on_clash=file" + (pairs.isEmpty() ? "" : "&rename=" + pairs),
+                            lines(Map.of("patched", filed, "merged", merged))),
                     false);
         }
 
@@ -191,49 +251,32 @@ class ColumnHistoriesTest {
             last = result;
             isLastARestore = isRestore;
             laterPatches.clear();
-            laterColumns.clear();
-            columnsAtFirstMerge = null;
+            laterChanges.clear();
+            laterMerges.clear();
             if (isRestore) {
                 open = null;
             }
         }
 
-        void add() {
-            if (!freeNames().isEmpty()) {
-                String name = dice.among(freeNames());
-                ColumnChangesTest.add(scene, name);
-                table.names.add(name);
-                table.filed.put(table.ids.get(name), "");
-                laterColumns.add(table.ids.get(name));
-                addedWhileOpen.add(table.ids.get(name));
-            }
-        }
-
         void patch() {
-            String name = dice.among(table.names);
-            int id = table.ids.get(name);
+            String id = dice.among(table.ids());
             table.patched.put(id, cell(id));
-            scene.patch("patched", name + "=" + table.patched.get(id));
+            scene.patch("patched", table.names.get(id) + "=" + table.patched.get(id));
             laterPatches.add(id);
         }
 
         void setRule() {
-            String name = dice.among(table.names);
-            rules.put(table.ids.get(name), SHORTEST + ++counter % 150);
+            String id = dice.among(table.ids());
+            rules.put(id, SHORTEST + ++counter % 150);
             ColumnChangesTest.setRule(
-                    scene, name, new ColumnRule(false, null, null, null, null, rules.get(table.ids.get(name))));
+                    scene, table.names.get(id), new ColumnRule(false, null, null, null, null, rules.get(id)));
         }
 
         void restore() {
-            if (past.isEmpty()) {
-                return;
-            }
             long version = dice.among(List.copyOf(past.keySet()));
             UploadResult result = scene.call(engine ->
                     engine.builder().uploads().restore(TABLE, new Caller("", "r" + ++counter), version, null, null));
-            HiddenColumns source = past.get(version);
-            table.move(namesBack(source), rules, () -> ++counter);
-            takeRowsOf(source);
+            table = past.get(version).copy();
             began(result, true);
         }
 
@@ -241,100 +284,47 @@ class ColumnHistoriesTest {
             if (last == null) {
                 return;
             }
-            HiddenColumns source = past.get(last.version() - 1);
-            Map<Integer, String> back = namesBack(source);
-
-            // By the names from now on, since a column that has the name of one that comes back is taken for it.
-            Map<String, String> patches = new TreeMap<>();
-            laterPatches.forEach(id -> patches.put(nameAfter(id, back), table.patched.get(id)));
-            Set<String> names = new TreeSet<>(source.names);
-            laterColumns.forEach(id -> names.add(nameAfter(id, back)));
-            Map<String, String> mergedRow = new TreeMap<>();
-            table.names.forEach(name -> mergedRow.put(
-                    nameAfter(table.ids.get(name), back), table.merged.getOrDefault(table.ids.get(name), "")));
-            List<String> standing =
-                    table.standing.stream().map(id -> nameAfter(id, back)).toList();
-            boolean mergesFit = columnsAtFirstMerge == null
-                    || names.equals(mergedRow.keySet())
-                            && laterColumns.stream()
-                                    .allMatch(id -> columnsAtFirstMerge.contains(id)
-                                            || !source.names.contains(nameAfter(id, back)));
-            if (!mergesFit || !names.containsAll(patches.keySet())) {
-                assertRefused(ErrorCode.CONFLICT, () -> scene.undo(last));
-                met.merge("undo refused", 1, Integer::sum);
+            HiddenColumns next = past.get(last.version() - 1).copy();
+            Set<String> own = Set.copyOf(next.ids());
+            Map<String, String> atBase = past.get(last.version()).names;
+            Map<String, String> names = new TreeMap<>(next.names);
+            Set<String> later = new TreeSet<>();
+            names.keySet().removeIf(id -> atBase.containsKey(id) && !table.names.containsKey(id));
+            table.names.forEach((id, name) -> {
+                if (!atBase.containsKey(id) || (!atBase.get(id).equals(name) && names.containsKey(id))) {
+                    names.put(id, name);
+                    later.add(id);
+                }
+            });
+            if (names.isEmpty()) {
                 return;
             }
+
+            laterPatches.retainAll(table.ids());
+            boolean mergesFit = laterMerges.stream()
+                    .allMatch(merge -> names.keySet().equals(table.names.keySet())
+                            && own.stream().filter(names::containsKey).allMatch(merge.shown()::contains));
+            if (!mergesFit || !names.keySet().containsAll(laterPatches)) {
+                assertRefused(ErrorCode.CONFLICT, () -> scene.undo(last));
+                count("undo refused", true);
+                return;
+            }
+
             UploadResult result = scene.undone(last);
-            met.merge("undo of a restore with renames", isLastARestore && !back.isEmpty() ? 1 : 0, Integer::sum);
-            met.merge(
-                    "kept under a free name", laterColumns.stream().anyMatch(back::containsKey) ? 1 : 0, Integer::sum);
-            table.move(back, rules, () -> ++counter);
-            takeRowsOf(source);
-            names.stream().filter(name -> !source.names.contains(name)).forEach(name -> {
-                table.names.add(name);
-                table.filed.put(table.ids.get(name), "");
-            });
-            patches.forEach((name, value) -> table.patched.put(table.ids.get(name), value));
-            if (columnsAtFirstMerge != null) {
-                mergedRow.forEach((name, value) -> table.merged.put(table.ids.get(name), value));
-                table.standing.clear();
-                standing.forEach(name -> table.standing.add(table.ids.get(name)));
-            }
-            began(result, true);
-        }
-
-        String nameAfter(int id, Map<Integer, String> back) {
-            return back.getOrDefault(id, table.nameOf(id));
-        }
-
-        /** The names that columns get from a restore or an undo. */
-        Map<Integer, String> namesBack(HiddenColumns source) {
-            Map<Integer, String> back = new TreeMap<>();
-            source.ids.forEach((name, id) -> {
-                if (table.has(id) && source.has(id) && !name.equals(table.nameOf(id))) {
-                    back.put(id, name);
-                }
-            });
-            for (String name : table.names) {
-                if (back.containsValue(name) && !back.containsKey(table.ids.get(name))) {
-                    back.put(
-                            table.ids.get(name),
-                            Stream.iterate(1, number -> number + 1)
-                                    .map(number -> name + " (added since" + (number == 1 ? ")" : " " + number + ")"))
-                                    .filter(free -> !table.names.contains(free) && !source.names.contains(free))
-                                    .filter(free -> !back.containsValue(free))
-                                    .findFirst()
-                                    .orElseThrow());
-                }
-            }
-            Map<Integer, String> live = Map.copyOf(back);
-            source.ids.forEach((name, id) -> {
-                boolean isHeld = table.names.contains(name) && !live.containsKey(table.ids.get(name));
-                boolean returns = rules.containsKey(id) || source.has(id) && !isHeld;
-                if (returns && !table.has(id) && !name.equals(table.nameOf(id)) && !live.containsValue(name)) {
-                    back.put(id, name);
-                }
-            });
-            return back;
-        }
-
-        void takeRowsOf(HiddenColumns source) {
-            HiddenColumns next = new HiddenColumns();
-            next.ids.putAll(table.ids);
-            next.names.addAll(source.names);
-            source.liveOf(source.filed).forEach((name, value) -> next.filed.put(next.ids.get(name), value));
-            source.liveOf(source.patched).forEach((name, value) -> next.patched.put(next.ids.get(name), value));
-            source.liveOf(source.merged).forEach((name, value) -> next.merged.put(next.ids.get(name), value));
-            source.standing.forEach(id -> next.standing.add(next.ids.get(source.nameOf(id))));
+            next.show(ColumnIds.withFreeNames(names, later));
+            count("kept under a free name", !next.names.equals(names));
+            count(
+                    "undo of a restore with renames",
+                    isLastARestore && own.stream().anyMatch(id -> !Objects.equals(names.get(id), table.names.get(id))));
+            laterPatches.forEach(id -> next.patched.put(id, table.patched.get(id)));
+            laterMerges.forEach(merge -> next.merge(merge.row()));
             table = next;
+            began(result, true);
         }
 
         void swapAroundAMerge() {
             if (open == null) {
-                List.<Runnable>of(this::open, this::replace, this::openOrCommit).forEach(step -> {
-                    step.run();
-                    check();
-                });
+                inTurn(this::open, dice.chance(0.5) ? this::replace : this::change, this::openOrCommit);
             }
         }
 
@@ -351,71 +341,68 @@ class ColumnHistoriesTest {
         void open() {
             boolean isMerge = dice.chance(0.7);
             Map<String, String> row = new TreeMap<>();
-            table.names.forEach(name -> row.put(
-                    name,
-                    isMerge && !rules.containsKey(table.ids.get(name)) && dice.chance(0.5)
-                            ? TOO_LONG
-                            : cell(table.ids.get(name))));
+            table.ids()
+                    .forEach(id ->
+                            row.put(id, isMerge && !rules.containsKey(id) && dice.chance(0.5) ? TOO_LONG : cell(id)));
             long id = isMerge
                     ? ColumnChangesTest.openWith(scene, "mode=merge", lines(Map.of("merged", row)))
-                    : ColumnChangesTest.openWith(
-                            scene, "", lines(Map.of("merged", row, "patched", table.byName(table.filed))));
-            open = new Open(id, isMerge, row, new HashMap<>(rules), table.copy());
-            addedWhileOpen.clear();
+                    : ColumnChangesTest.openWith(scene, "", lines(Map.of("merged", row, "patched", table.filed)));
+            open = new Open(id, isMerge, row, table.copy());
+            changedWhileOpen.clear();
         }
 
         void commit(Open upload) {
-            Set<String> names = new TreeSet<>(upload.row().keySet());
-            addedWhileOpen.stream().filter(table::has).forEach(id -> names.add(table.nameOf(id)));
-            Runnable commit = () -> ColumnChangesTest.commit(scene, upload.id());
-            if (!names.equals(Set.copyOf(table.names))) {
-                assertRefused(ErrorCode.SCHEMA_MISMATCH, commit);
-            } else if (table.liveOf(upload.rules()).keySet().stream()
-                    .anyMatch(name -> TOO_LONG.equals(upload.row().get(name)))) {
-                assertRefused(ErrorCode.RULE_VIOLATION, commit);
-                met.merge("merge breaks a moved rule", 1, Integer::sum);
+            Map<String, String> row = new TreeMap<>(upload.row());
+            boolean fits = Stream.concat(row.keySet().stream(), table.ids().stream())
+                    .allMatch(
+                            id -> changedWhileOpen.contains(id) || row.containsKey(id) == table.names.containsKey(id));
+            if (!fits) {
+                assertRefused(ErrorCode.SCHEMA_MISMATCH, () -> ColumnChangesTest.commit(scene, upload.id()));
+                return;
+            }
+
+            UploadResult result = ColumnChangesTest.commit(scene, upload.id());
+            count("upload loses a column", row.keySet().retainAll(table.ids()));
+            count("upload keeps a column", row.size() < table.names.size());
+            count("merge over renames", !upload.at().shownOf(row).equals(table.shownOf(row)));
+            if (upload.isMerge()) {
+                table.merge(row);
+                laterMerges.add(new Merge(row, Set.copyOf(table.ids())));
             } else {
-                UploadResult result = ColumnChangesTest.commit(scene, upload.id());
-                Map<Integer, String> row = new HashMap<>();
-                upload.row().forEach((name, value) -> row.put(table.ids.get(name), value));
-                if (upload.isMerge()) {
-                    table.standing.clear();
-                }
-                table.meetFile(row);
-                if (upload.isMerge()) {
-                    table.standing.addAll(row.keySet());
-                }
-                met.merge("upload keeps a column", names.size() - upload.row().size(), Integer::sum);
-                met.merge("merge over renames", upload.at().ids.equals(table.ids) ? 0 : 1, Integer::sum);
-                if (!upload.isMerge()) {
-                    began(result, false);
-                } else if (columnsAtFirstMerge == null) {
-                    columnsAtFirstMerge =
-                            table.names.stream().map(table.ids::get).collect(Collectors.toSet());
-                }
+                table.meetFile(upload.at().filed, row);
+                began(result, false);
             }
         }
 
-        List<String> freeNames() {
-            return NAMES.stream().filter(name -> !table.names.contains(name)).toList();
+        void count(String what, boolean happened) {
+            met.merge(what, happened ? 1 : 0, Integer::sum);
         }
 
-        String cell(int id) {
-            return "of " + id + " #" + ++counter;
+        String newId() {
+            return "column " + ++counter;
+        }
+
+        static List<String> freeNames(Map<String, String> names) {
+            return NAMES.stream().filter(name -> !names.containsValue(name)).toList();
+        }
+
+        String cell(String id) {
+            return id + " #" + ++counter;
         }
 
         /** With the columns in any order. */
         String[] lines(Map<String, Map<String, String>> rows) {
-            List<String> left = new ArrayList<>(table.names);
+            List<String> left = new ArrayList<>(table.ids());
             List<String> header = new ArrayList<>();
             while (!left.isEmpty()) {
                 header.add(left.remove(dice.below(left.size())));
             }
-            Stream<String> lines = new TreeMap<>(rows)
-                    .entrySet().stream()
-                            .map(row -> row.getKey() + ","
-                                    + header.stream().map(row.getValue()::get).collect(Collectors.joining(",")));
-            return Stream.concat(Stream.of("id," + String.join(",", header)), lines)
+            Map<String, Map<String, String>> all = new TreeMap<>(rows);
+            return Stream.concat(Stream.of(Map.entry("id", table.names)), all.entrySet().stream())
+                    .map(row -> row.getKey() + ","
+                            + header.stream()
+                                    .map(id -> row.getValue().getOrDefault(id, ""))
+                                    .collect(Collectors.joining(",")))
                     .toArray(String[]::new);
         }
     }

@@ -1,79 +1,84 @@
 package almanac.engine.simulation;
 
+import almanac.reference.Place;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Which column has each name, be it one that the table has lost. A column is an object that equals no other. */
-record ColumnIds(Map<String, Object> byName) {
-    static final ColumnIds NONE = new ColumnIds(Map.of());
+/**
+ * Which column each of a table's names means, the key's too. A table's first columns are known by their names, so a table that is made
+ * again has the same ones.
+ *
+ * @param isAsSent whether its file came with just these columns, and none has come or gone since
+ */
+record ColumnIds(Map<String, String> byName, boolean isAsSent) {
+    static final ColumnIds NONE = new ColumnIds(Map.of(), true);
 
-    Object of(String name) {
+    static ColumnIds first(Model table) {
+        Map<String, String> ids = new TreeMap<>();
+        table.names().forEach(name -> ids.put(name, "first " + name));
+        return new ColumnIds(ids, true);
+    }
+
+    /** Of columns that a version has {@code names} for, by id. */
+    static ColumnIds of(Map<String, String> names, boolean isAsSent) {
+        Map<String, String> ids = new TreeMap<>();
+        names.forEach((id, name) -> ids.put(name, id));
+        return new ColumnIds(ids, isAsSent);
+    }
+
+    static String added(String name, long version) {
+        return name + " of " + version;
+    }
+
+    String of(String name) {
         return byName.get(name);
     }
 
-    /** Null if it has none. */
-    String nameOf(Object column) {
-        return byName.keySet().stream()
-                .filter(name -> of(name).equals(column))
-                .findAny()
-                .orElse(null);
+    boolean has(String id) {
+        return byName.containsValue(id);
     }
 
-    /** With new columns for the table's names that have none. */
-    ColumnIds naming(Model table) {
-        Map<String, Object> next = new HashMap<>(byName);
-        namesOf(table).forEach(name -> next.putIfAbsent(name, new Object()));
-        return new ColumnIds(next);
-    }
-
-    ColumnIds renamed(Map<String, String> renames) {
-        Map<String, Object> next = new HashMap<>(byName);
-        next.keySet().removeAll(renames.keySet());
-        renames.forEach((from, to) -> next.put(to, of(from)));
-        return new ColumnIds(next);
-    }
-
-    /** A restore gives the table's columns their names back. One that is in their way takes a free name. */
-    Map<String, String> back(Model table, ColumnIds then, Model source) {
-        Map<String, String> back = new TreeMap<>();
-        Set<String> taken = namesOf(table);
-        for (String name : namesOf(source)) {
-            String present = nameOf(then.of(name));
-            if (present != null && !present.equals(name) && taken.contains(present)) {
-                back.put(present, name);
-            }
-        }
-        taken.addAll(namesOf(source));
-        for (String name : namesOf(table)) {
-            if (back.containsValue(name) && !back.containsKey(name)) {
-                String free = name + " (added since)";
-                for (int number = 2; !taken.add(free); number++) {
-                    free = name + " (added since " + number + ")";
-                }
-                back.put(name, free);
-            }
-        }
-        return back;
-    }
-
-    /** With the source's columns under those of its names that the table lacks. */
-    ColumnIds returning(Model table, ColumnIds then, Model source) {
-        Map<String, Object> next = new HashMap<>(byName);
-        Set<String> names = namesOf(source);
-        names.removeAll(namesOf(table));
-        names.forEach(name -> next.values().remove(then.of(name)));
-        names.forEach(name -> next.put(name, then.of(name)));
-        return new ColumnIds(next);
-    }
-
-    private static Set<String> namesOf(Model table) {
-        Set<String> names = new TreeSet<>(table.columns());
-        if (table.exists()) {
-            names.add(table.key());
-        }
+    /** In a map of the caller's own. */
+    Map<String, String> names() {
+        Map<String, String> names = new TreeMap<>();
+        byName.forEach((name, id) -> names.put(id, name));
         return names;
+    }
+
+    /** For each of its names, the one that the column has among others, or that of a removed column. */
+    Map<String, String> namesIn(ColumnIds others) {
+        Map<String, String> theirs = others.names();
+        Map<String, String> names = new HashMap<>();
+        byName.forEach((name, id) -> names.put(name, theirs.getOrDefault(id, Place.REMOVED + id)));
+        return names;
+    }
+
+    /** As {@link #namesIn}, where a file takes the others away. Their edits then count, so they keep a name, and another column may have theirs. */
+    Map<String, String> namesMeeting(ColumnIds next) {
+        Map<String, String> names = namesIn(next);
+        names.replaceAll((name, other) -> Place.isRemoved(other) ? name + " (going)" : other);
+        return names;
+    }
+
+    /** Of two columns with one name, that among the newer takes a free one. */
+    static Map<String, String> withFreeNames(Map<String, String> names, Collection<String> newer) {
+        Set<String> all = new TreeSet<>(names.values());
+        Map<String, String> free = new TreeMap<>(names);
+        for (String id : newer) {
+            String name = names.get(id);
+            if (name != null
+                    && names.keySet().stream()
+                            .anyMatch(other -> !newer.contains(other) && name.equals(names.get(other)))) {
+                free.put(id, name + " (added since)");
+                for (int number = 2; !all.add(free.get(id)); number++) {
+                    free.put(id, name + " (added since " + number + ")");
+                }
+            }
+        }
+        return free;
     }
 }

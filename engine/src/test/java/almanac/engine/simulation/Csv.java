@@ -71,14 +71,16 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged, 
         return new Model(0, key, columns, rows, rows, parts.stream().noneMatch(Csv::unended), Map.of(), 0, Map.of());
     }
 
-    /** The table's file with the rows of a merge put in or taken out. */
+    /** The table's file with the rows of a merge put in or taken out. They keep their cells in the columns that it lacks. */
     static Model merged(Model merge, Model table) {
-        Set<String> columns = new TreeSet<>(merge.columns());
+        Set<String> columns = new TreeSet<>(table.exists() ? table.columns() : merge.columns());
         columns.remove(DELETE_COLUMN);
         Map<String, Map<String, String>> rows = new TreeMap<>(table.file());
-        merge.file()
-                .forEach(
-                        (key, row) -> rows.compute(key, (_, _) -> isRemoval(row) ? null : Model.project(row, columns)));
+        merge.file().forEach((key, row) -> {
+            Map<String, String> cells = new TreeMap<>(rows.getOrDefault(key, Map.of()));
+            cells.putAll(row);
+            rows.compute(key, (_, _) -> isRemoval(row) ? null : Model.project(cells, columns));
+        });
         boolean endsLines = table.sizeAsSent().rows() == 0 ? merge.endsLines() : table.endsLines();
         return new Model(0, merge.key(), columns, rows, rows, endsLines, Map.of(), 0, Map.of());
     }

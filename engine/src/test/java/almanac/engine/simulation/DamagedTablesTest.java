@@ -422,7 +422,7 @@ class DamagedTablesTest {
                     record.get(),
                     List.of(record.unchanged()),
                     table.snapshot().base(),
-                    Replacement.of(table.schema(), List.of(), table.base().file()),
+                    Replacement.of(table.columns(), table.base().file()),
                     Rebased.nothing(record.get().terms(node.clock().read()), false),
                     null);
         });

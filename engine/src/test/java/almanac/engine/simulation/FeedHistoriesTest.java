@@ -1,6 +1,7 @@
 package almanac.engine.simulation;
 
 import static almanac.engine.simulation.Scene.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Engine;
 import almanac.engine.core.AlmanacException;
@@ -8,6 +9,7 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.ColumnRule;
 import almanac.engine.core.ColumnRules;
 import almanac.engine.core.EditPolicy;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.Edit;
@@ -25,7 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Dense histories of a few keys on a calm cluster, in which merges, replaces, repeats, undos, edits, new columns and new rules overlap
+ * Dense histories of a few keys on a calm cluster, in which merges, replaces, repeats, undos, edits, changes of columns and new rules overlap
  * at every step of their work. The {@link Auditor} checks each commit against the model, and this checks the replies and the held edits.
  */
 class FeedHistoriesTest {
@@ -48,6 +50,7 @@ class FeedHistoriesTest {
                         "replace over uploads",
                         "undo over uploads",
                         "upload over a column",
+                        "column brought back",
                         "rule_violation",
                         "source_changed",
                         "too_many_removed");
@@ -63,6 +66,7 @@ class FeedHistoriesTest {
         final int stillRows;
 
         final List<UploadResult> uploads = new ArrayList<>();
+        final ColumnChanger changer;
         UploadResult lastNewFile;
 
         Feeds(Scene scene, Dice dice, int stillRows) {
@@ -71,6 +75,7 @@ class FeedHistoriesTest {
             this.stillRows = stillRows;
             table = new ScriptedTable(scene);
             replies = new Replies(scene.auditor);
+            changer = new ColumnChanger(dice);
         }
 
         void play() {
@@ -98,7 +103,7 @@ class FeedHistoriesTest {
         }
 
         private void write() {
-            switch (dice.below(16)) {
+            switch (dice.below(18)) {
                 case 0 -> replace(0.5);
                 case 1, 2, 3 -> replace(0);
                 case 4, 5, 6, 7 -> merge();
@@ -107,21 +112,27 @@ class FeedHistoriesTest {
                             dice.chance(0.7)
                                     ? lastNewFile
                                     : uploads.get(uploads.size() - (int) dice.spread(uploads.size() + 1L)));
-                case 9 ->
-                    dice.<Runnable>oneOf(this::addColumn, this::setGates, this::edit)
-                            .run();
+                case 9 -> dice.<Runnable>oneOf(this::setGates, this::edit).run();
+                case 10, 11 -> changeColumns();
                 default -> edit();
             }
         }
 
-        private void addColumn() {
-            Ask ask = scene.auditor.ask(scene.ledger, new Intent.AddColumn(dice.oneOf("c", "d", "e")));
-            unlessRefused(ask, () -> replies.committed(ask, scene.send(ask)));
+        /** The key keeps its name. */
+        private void changeColumns() {
+            Model now = scene.ledger.now();
+            Ask ask = scene.auditor.ask(scene.ledger, changer.next(Model.of(null, now.columns(), Map.of())));
+            unlessRefused(ask, () -> {
+                UploadResult result = scene.call(engine -> Scene.changeColumns(engine, ask));
+                replies.committed(ask, result.version());
+                changer.note(result);
+            });
         }
 
         private void setGates() {
             ColumnRule rule = new ColumnRule(dice.chance(0.5), null, null, null, List.of("1", "2"), null);
-            ColumnRules rules = new ColumnRules(dice.chance(0.5) ? Map.of(dice.among(columns()), rule) : Map.of());
+            ColumnRules rules = new ColumnRules(
+                    dice.chance(0.5) && !columns().isEmpty() ? Map.of(dice.among(columns()), rule) : Map.of());
             setGates(dice.oneOf(100.0, twoKeysPercent()), rules);
         }
 
@@ -132,11 +143,20 @@ class FeedHistoriesTest {
         private void setGates(double maxRemovedPercent, ColumnRules rules) {
             EditPolicy policy = new EditPolicy(null, null, null, maxRemovedPercent, rules, null, null, null);
             Caller caller = new Caller("admin", "gates " + dice.below(1 << 30));
-            scene.call(engine -> engine.tables().configure(TABLE, caller, null, null, policy));
+            try {
+                scene.call(engine -> engine.tables().configure(TABLE, caller, null, null, policy));
+            } catch (AlmanacException e) {
+                // Its column may have gone meanwhile.
+                assertThat(e.code()).isEqualTo(ErrorCode.UNKNOWN_COLUMN);
+            }
         }
 
         private List<String> columns() {
             return scene.ledger.now().exists() ? List.copyOf(scene.ledger.now().columns()) : List.of("a", "b");
+        }
+
+        private String header() {
+            return columns().stream().map(column -> "," + column).collect(Collectors.joining("", "id", ""));
         }
 
         private String cells(Map<String, String> row) {
@@ -156,8 +176,16 @@ class FeedHistoriesTest {
                     Edit.Op.DELETE,
                     Edit.Op.CLEAR);
             String[] cells = switch (op) {
-                case PUT -> new String[] {"a=" + anyValue(), "b=" + anyValue()};
-                case PATCH -> new String[] {dice.among(columns()) + "=" + anyValue()};
+                case PUT ->
+                    columns().stream()
+                            .limit(2)
+                            .map(column -> column + "=" + anyValue())
+                            .toArray(String[]::new);
+                case PATCH ->
+                    dice.shuffled(columns()).stream()
+                            .limit(1)
+                            .map(column -> column + "=" + anyValue())
+                            .toArray(String[]::new);
                 default -> new String[0];
             };
             Ask ask = scene.edit(TABLE, op, key, cells);
@@ -171,7 +199,7 @@ class FeedHistoriesTest {
         }
 
         private void replace(IntFunction<Map<String, String>> rowOrNull) {
-            List<String> lines = new ArrayList<>(List.of("id," + String.join(",", columns())));
+            List<String> lines = new ArrayList<>(List.of(header()));
             IntStream.range(0, stillRows)
                     .forEach(row -> lines.add(
                             "still".repeat(8) + row + ",1".repeat(columns().size())));
@@ -185,7 +213,7 @@ class FeedHistoriesTest {
         }
 
         private void merge() {
-            List<String> lines = new ArrayList<>(List.of("id," + String.join(",", columns()) + ",gone"));
+            List<String> lines = new ArrayList<>(List.of(header() + ",gone"));
             IntStream.range(0, KEYS)
                     .filter(_ -> dice.chance(0.3))
                     .mapToObj(index -> "k" + index)

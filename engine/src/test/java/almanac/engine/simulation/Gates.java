@@ -8,7 +8,7 @@ import almanac.reference.Edited;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** What a table's rules, {@code max_removed_percent} and {@code max_changed_percent} hold back, by the contract. Its rules know no types, and no renamed columns. */
+/** What a table's rules, {@code max_removed_percent} and {@code max_changed_percent} hold back, by the contract. Its rules know no types. */
 record Gates(EditPolicy policy) {
     boolean refuse(Batch batch, Model table) {
         return batch.edits().stream()
@@ -16,10 +16,14 @@ record Gates(EditPolicy policy) {
                         refuse(edit.op() == Edit.Op.PUT ? Model.project(edit.row(), table.columns()) : edit.row()));
     }
 
-    boolean refuse(Intent.Replace file) {
+    /** @param names for each column of its header that a rule may hold, the name of that rule */
+    boolean refuse(Intent.Replace file, Map<String, String> names) {
         return file.parts().stream()
                 .flatMap(part -> part.rows().stream())
-                .anyMatch(row -> !Csv.isRemoval(row) && refuse(row));
+                .anyMatch(row -> !Csv.isRemoval(row)
+                        && names.keySet().stream()
+                                .filter(row::containsKey)
+                                .anyMatch(name -> refuse(Map.of(names.get(name), row.get(name)))));
     }
 
     boolean refuseRemovals(Model previous, Model next) {

@@ -1,7 +1,6 @@
 package almanac.engine.simulation;
 
 import almanac.engine.protocol.Edit;
-import almanac.format.snapshot.FileChanges;
 import almanac.reference.Edited;
 import almanac.reference.Place;
 import java.util.ArrayList;
@@ -15,7 +14,7 @@ import java.util.TreeSet;
 /** What a file that is saved as edits does to a table, by the documented rules. */
 final class HandEdited {
     final List<Batch.Step> steps = new ArrayList<>();
-    final FileChanges changes;
+    boolean changesARemovedColumn;
 
     /** Whether a place that the file changes has a third value by now. */
     boolean isContested;
@@ -27,13 +26,17 @@ final class HandEdited {
     boolean reversesAnEdit;
 
     HandEdited(Model base, Model file, Model now) {
-        changes = Replaced.changes(base.rows(), file.rows());
+
         Set<String> keys = new TreeSet<>(base.rows().keySet());
         keys.addAll(file.rows().keySet());
         for (String key : keys) {
             Map<String, String> before = base.rows().get(key);
             Map<String, String> after = file.rows().get(key);
             if (!Objects.equals(before, after)) {
+                changesARemovedColumn |= after != null
+                        && after.keySet().stream()
+                                .anyMatch(column -> Place.isRemoved(column)
+                                        && !after.get(column).equals(before == null ? "" : before.get(column)));
                 steps.add(new Batch.Step(edit(key, before, after, now), null));
                 Edited held = now.edited().getOrDefault(key, Edited.not(null));
                 Place presence = held.places().get(Place.ROW);
@@ -44,6 +47,7 @@ final class HandEdited {
                     boolean isChanged =
                             after == null || (mine != null && (before == null || !mine.equals(before.get(column))));
                     reversesAnEdit |= !column.equals(Place.ROW)
+                            && !Place.isRemoved(column)
                             && isChanged
                             && place.version() > base.version()
                             && !Objects.equals(mine, place.value());

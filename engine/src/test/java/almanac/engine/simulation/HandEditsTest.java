@@ -342,14 +342,15 @@ class HandEditsTest {
     }
 
     @Test
-    void renameOrDropBeforeTheLatestUploadIsAConflict() {
+    void renamesBeforeTheLatestUploadAreFollowedAndADropIsAConflict() {
         Scene.nightly(scene -> {
             String asEdits =
                     "mode=edits&base=" + scene.replace("", "id,a,b", "k1,1,2").version();
             scene.replace("rename=b:c", "id,a,c", "k1,1,2");
             scene.replace("rename=a:b", "id,b,c", "k1,1,2");
             scene.replace("", "id,b,c", "k1,1,2");
-            assertRefused(ErrorCode.CONFLICT, () -> scene.replace(asEdits, "id,a,b", "k1,1,mine"));
+            scene.replace(asEdits, "id,a,b", "k1,1,mine");
+            assertThat(scene.rows()).containsExactly("k1,1,mine");
 
             String beforeTheDrop = "mode=edits&base=" + scene.snapshot().version();
             scene.drop();

@@ -20,6 +20,7 @@ import almanac.engine.protocol.UploadResult;
 import almanac.engine.tenant.Crowding;
 import almanac.engine.tenant.Quotas;
 import almanac.engine.tenant.Room;
+import almanac.format.cells.ColumnChange;
 import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,19 +65,17 @@ class HardQuotasTest {
     }
 
     @Test
-    void columnsThatAreAddedAtOnceStayWithinTheQuotaOfBytes() {
+    void columnsThatAreAddedTakeNoneOfTheQuotaOfBytes() {
         Scene.small(scene -> {
             IntStream.range(0, 8).forEach(name -> scene.send(scene.upload(named(name), "", Scene.file(200, "1"))));
             scene.auditor.stop();
             long narrow = usage(scene).bytes();
-            scene.outside.await(addColumns(scene, 0));
-            long each = usage(scene).bytes() - narrow;
-            limit(scene, Limit.STORAGE_BYTES, narrow + 3 * each + each / 2);
+            limit(scene, Limit.STORAGE_BYTES, narrow);
 
-            FairnessTest.all(7, name -> addColumns(scene, name + 1));
+            IntStream.range(0, 8).forEach(name -> scene.outside.await(addColumns(scene, name)));
             scene.outside.sleep(5000);
 
-            assertThat(usage(scene).bytes()).isEqualTo(narrow + 3 * each);
+            assertThat(usage(scene).bytes()).isEqualTo(narrow);
         });
     }
 
@@ -98,8 +97,10 @@ class HardQuotasTest {
     private static CompletableFuture<Long> addColumns(Scene scene, int table) {
         List<String> names =
                 IntStream.range(0, 50).mapToObj(column -> "c" + column).toList();
-        return scene.front.serve(
-                engine -> engine.builder().uploads().addColumns(named(table), new Caller("", "add"), names));
+        return scene.front.serve(engine -> engine.builder()
+                .uploads()
+                .changeColumns(named(table), new Caller("", "add"), ColumnChange.adding(names))
+                .version());
     }
 
     @Test

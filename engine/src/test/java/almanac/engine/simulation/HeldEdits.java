@@ -47,7 +47,9 @@ final class HeldEdits {
     private static List<String> differences(
             Ledger ledger, int firstStep, Model table, boolean onlyClashes, List<Reads.HeldEdit> listed) {
         Map<String, Edited> missing = new TreeMap<>(table.edited());
-        missing.values().removeIf(edited -> !edited.isHeld() || (onlyClashes && !edited.clashes()));
+        missing.entrySet()
+                .removeIf(held -> !held.getValue().isListed(table.file().get(held.getKey()))
+                        || (onlyClashes && !held.getValue().clashes()));
         List<String> differences = new ArrayList<>();
         for (Reads.HeldEdit edit : listed) {
             Edited expected = missing.remove(edit.key());

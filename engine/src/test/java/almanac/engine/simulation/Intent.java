@@ -1,11 +1,22 @@
 package almanac.engine.simulation;
 
 import almanac.engine.protocol.UploadOptions;
+import almanac.format.cells.ColumnChange;
 import java.util.List;
 
 /** What a client's write asks for. */
-sealed interface Intent permits Batch, Intent.AddColumn, Intent.Create, Intent.Drop, Intent.Replace, Intent.Restore {
-    record AddColumn(String name) implements Intent {}
+sealed interface Intent
+        permits Batch,
+                Intent.ChangeColumns,
+                Intent.UndoColumns,
+                Intent.Create,
+                Intent.Drop,
+                Intent.Replace,
+                Intent.Restore {
+    record ChangeColumns(ColumnChange change) implements Intent {}
+
+    /** Of the change that made a version. */
+    record UndoColumns(long version, long upload) implements Intent {}
 
     record Create(Model shape) implements Intent {}
 

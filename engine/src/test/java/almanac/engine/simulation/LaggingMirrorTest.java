@@ -71,7 +71,7 @@ class LaggingMirrorTest {
     }
 
     @Test
-    void columnIsAddedByACommitterThatHadNotSeenTheTable() {
+    void tableIsRestoredByACommitterThatHadNotSeenIt() {
         Scene.small(scene -> {
             scene.outside.sleep(1000);
             Machine first = scene.committer();
@@ -81,7 +81,8 @@ class LaggingMirrorTest {
             scene.replace("", file(1, "1"));
             Network.Hold commit = scene.network.holdRequests(starting("Write")
                     .and(_ -> !scene.cluster.pointers.names(Upload.FAMILY).isEmpty()));
-            CompletableFuture<Long> added = scene.start(scene.auditor.ask(scene.ledger, new Intent.AddColumn("c")));
+            CompletableFuture<Long> added =
+                    scene.start(scene.auditor.ask(scene.ledger, new Intent.Restore(1, null, null, false)));
             scene.cluster.within(1000, "the commit is on its way", () -> commit.count() > 0);
             first.crash();
             commit.release();

@@ -11,11 +11,13 @@ import almanac.engine.protocol.UploadOptions;
 import almanac.format.cells.Schema;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.FileChanges;
 import almanac.reference.FileSize;
 import almanac.reference.Incoming;
 import almanac.reference.LateUndo;
 import almanac.reference.MergeMeeting;
 import almanac.reference.Merges;
+import almanac.reference.Place;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -23,7 +25,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,7 +46,23 @@ final class Ledger {
             Replaced replaced,
             ColumnIds ids,
             long atMillis,
-            long sinceMillis) {}
+            long sinceMillis,
+            boolean isPurge) {
+        Step(
+                Model table,
+                Commit.Kind kind,
+                List<Edit> edits,
+                Replaced replaced,
+                ColumnIds ids,
+                long atMillis,
+                long sinceMillis) {
+            this(table, kind, edits, replaced, ids, atMillis, sinceMillis, false);
+        }
+
+        boolean beginsTenure() {
+            return !isPurge && (kind == Commit.Kind.DROP || (replaced != null && replaced.beginsTenure()));
+        }
+    }
 
     /** Why an upload can't commit, and what else it might be told. */
     record Verdict(Set<ErrorCode> must, Set<ErrorCode> may, Replaced replaced) {}
@@ -151,11 +168,11 @@ final class Ledger {
                 && (step.replaced() == null || step.replaced().beginsTenure())) {
             replacements.add(version);
         }
+        Merges merges = step.kind() == Commit.Kind.COLUMNS
+                ? mergesAt.getLast().renamed(columnsAt(lastStep()).renames(step.ids()))
+                : step.table().exists() ? mergesAt.getLast() : Merges.NONE;
         steps.add(step);
-        mergesAt.add(
-                step.replaced() != null
-                        ? step.replaced().merging.after()
-                        : step.table().exists() ? mergesAt.getLast() : Merges.NONE);
+        mergesAt.add(step.replaced() != null ? step.replaced().merging.after() : merges);
         if (version < lastStepOfVersion.size()) {
             lastStepOfVersion.removeLast();
         }
@@ -170,7 +187,14 @@ final class Ledger {
                         last.table().file().containsKey(key) && !purged.file().containsKey(key))
                 .doubting(row -> row.cells() == null && mergeHours.mayHaveLapsed(row.version(), nowMillis())));
         steps.add(new Step(
-                purged, last.kind(), List.of(), last.replaced(), last.ids(), last.atMillis(), last.sinceMillis()));
+                purged,
+                last.kind(),
+                List.of(),
+                last.replaced(),
+                last.ids(),
+                last.atMillis(),
+                last.sinceMillis(),
+                true));
         purgedStep = lastStep();
         purgedAtMillis = nowMillis();
         purgedSteps.add(purgedStep);
@@ -247,7 +271,7 @@ final class Ledger {
             return verdict;
         }
         if (options.ruleOptions().mode() == RuleOptions.Mode.EDITS) {
-            return judgeAsEdits(ask, opening, table, verdict);
+            return judgeAsEdits(ask, opening, step, verdict);
         }
         Meanwhile meanwhile = new Meanwhile(steps.subList(Math.min(lastStepOf(base), step) + 1, step + 1));
         boolean undoesRepeat =
@@ -264,26 +288,43 @@ final class Ledger {
                 || (ask.intent instanceof Intent.Restore restore && mayHaveExpired(restore.version()))) {
             verdict.may().add(ErrorCode.VERSION_EXPIRED);
         }
-        Map<String, String> renames = renames(ask, steps.get(step));
-        try {
-            table = table.renamed(renames);
-        } catch (AlmanacException e) {
-            verdict.must().add(e.code());
-        }
-        Map<String, Long> added = addedAfter(base, steps.get(step), renames);
-        Set<String> kept = ask.intent instanceof Intent.Restore
-                ? added.keySet()
-                : addedAfter(opening.openedAt(), steps.get(step), renames).keySet().stream()
-                        .filter(column -> !renames.containsValue(column))
-                        .collect(Collectors.toSet());
-        judgeColumns(ask, base, kept, table, verdict);
-
+        ColumnIds present = steps.get(step).ids();
+        ColumnStory.Fit fit;
         Model incoming;
         try {
+            fit = judgeColumns(ask, opening, base, step, verdict);
             incoming = incoming(ask, table);
         } catch (AlmanacException e) {
             verdict.must().add(e.code());
+            verdict.may().addAll(flawsOf(ask, table));
             return verdict;
+        }
+        if (verdict.must().contains(ErrorCode.SCHEMA_MISMATCH) || verdict.must().contains(ErrorCode.CONFLICT)) {
+            verdict.may()
+                    .addAll(List.of(
+                            ErrorCode.RULE_VIOLATION,
+                            ErrorCode.SOURCE_CHANGED,
+                            ErrorCode.TOO_FEW_ROWS,
+                            ErrorCode.TOO_MANY_REMOVED));
+            return verdict;
+        }
+        ColumnIds ids = fit.after();
+        Map<String, String> renames = present.namesMeeting(ids);
+        Map<String, String> ownNames = fit.own().namesIn(ids);
+        table = table.renamed(renames);
+        if (ask.intent instanceof Intent.Restore restore
+                && at(restore.version()).exists()) {
+            ColumnStory source = columnsAt(lastStepOf(restore.version()));
+            ownNames = source.renames(ids);
+            incoming = source.tableWith(ids).numbered(incoming.version());
+        } else {
+            incoming = incoming.inColumns(
+                    ownNames,
+                    ask.isMerge()
+                            ? incoming.renamed(ownNames).names().stream()
+                                    .filter(name -> !Place.isRemoved(name))
+                                    .toList()
+                            : ids.byName().keySet());
         }
         Merging merging = null;
         if (ask.isMerge()) {
@@ -291,31 +332,26 @@ final class Ledger {
             incoming = Csv.merged(incoming.without(merging.superseded()), table);
         }
         Gates gates = new Gates(opening.policy());
-        if (ask.intent instanceof Intent.Replace file && gates.refuse(file)) {
+        if (ask.intent instanceof Intent.Replace file && gates.refuse(file, rulesByHeader(fit.own(), opening, step))) {
             verdict.must().add(ErrorCode.RULE_VIOLATION);
         }
         if (ask.rule().ifSource() != null && !ask.rule().ifSource().equals(sourceAt(step))) {
             verdict.must().add(ErrorCode.SOURCE_CHANGED);
         }
-        boolean keepsColumns = ask.isUndo() || ask.intent instanceof Intent.Replace;
-        Model sent = keepsColumns ? incoming.widened(kept) : incoming;
+        Model sent = incoming;
         long merges = ask.isMerge() || meanwhile.hasRivalOf(ask) ? 0 : meanwhile.merges();
-        // The undo of a table's first upload brings no cells back.
-        boolean hasCells = !(ask.intent instanceof Intent.Restore restore)
-                || at(restore.version()).exists();
-        boolean blanksACell = hasCells
-                && incoming.columns().stream()
-                        .filter(added::containsKey)
-                        .anyMatch(column ->
-                                new Meanwhile(steps.subList(lastStepOf(base) + 1, lastStepOf(added.get(column))))
-                                                .merges()
-                                        > 0);
-        if (merges > 0 && !ask.isReplace() && (blanksACell || !table.hasShapeOf(sent))) {
+        boolean lacksACell = ask.intent instanceof Intent.Restore restore
+                && at(restore.version()).exists()
+                && columnsAt(step).hadMergeWithout(fit.own(), base);
+        if (merges > 0 && !ask.isReplace() && (lacksACell || !table.hasShapeOf(sent))) {
             verdict.must().add(ErrorCode.CONFLICT);
             return verdict;
         }
         MergeMeeting.Terms terms = new MergeMeeting.Terms(base, lapsedThrough, ask.overwritesMerges(opening));
-        Merges atBase = ask.isReplace() ? mergesAt.get(Math.min(lastStepOf(base), step)) : Merges.NONE;
+        Merges atBase = ask.isReplace()
+                ? mergesAt.get(Math.min(lastStepOf(base), step))
+                        .renamed(stepOf(base).ids().namesIn(ids))
+                : Merges.NONE;
         if (ask.isReplace()) {
             MergeMeeting met =
                     new MergeMeeting(mergesAt.get(step).renamed(renames), sent.columns(), sent.file()::get, terms);
@@ -325,15 +361,16 @@ final class Ledger {
             merging = new Merging(after, Merges.NONE, Set.of(), met);
             incoming = sent.withFile(met.kept(), met::row);
         } else {
-            incoming = merges == 0 ? sent : meanwhile.into(sent, renames);
+            incoming = merges == 0 ? sent : meanwhile.into(sent, ids);
         }
         if (ask.intent instanceof Intent.Restore restore) {
-            Merges later = meanwhile.merged(mergesAt.get(step)).renamed(renames);
-            merging = Merging.ofRestore(
-                    mergesAt.get(lastStepOf(restore.version())).then(later));
+            Merges later = meanwhile.merged(mergesAt.get(step), ids);
+            merging = Merging.ofRestore(mergesAt.get(lastStepOf(restore.version()))
+                    .renamed(ownNames)
+                    .then(later));
         }
         if (ask.isUndo() && !meanwhile.hasRivalOf(ask)) {
-            LateUndo undo = meanwhile.undo(base, sent, table, renames);
+            LateUndo undo = meanwhile.undo(base, sent, table, ids);
             table = table.with(undo.present(sent.file()::get));
             incoming = incoming.with(undo.returning(incoming.columns()));
         }
@@ -341,17 +378,19 @@ final class Ledger {
             table = meanwhile.withoutKeysEmptiedBeforeAReplace(table);
         }
         boolean isAsSent = merges > 0 && !ask.isUndo();
-        Model previous = isAsSent ? at(base) : table;
+        Model previous = isAsSent
+                ? at(base).inColumns(
+                                stepOf(base).ids().namesIn(ids), ids.byName().keySet())
+                : table;
         Replaced.Sizes sizes = new Replaced.Sizes(
                 (ask.isReplace() ? sent : incoming).size().rows(),
                 previous.size().rows(),
                 merges);
-        Replaced replaced =
-                new Replaced(ask, opening.order(), table, incoming, merging, sizes, base, way(ask, opening, incoming));
+        Replaced replaced = new Replaced(
+                ask, opening.order(), table, incoming, present, ids, merging, sizes, base, way(ask, opening, incoming));
         MergeMeeting earlier = new MergeMeeting(atBase, sent.columns(), sent.file()::get, terms);
-        replaced.differsAsSent = !sent.withFile(earlier.kept(), earlier::row)
-                .file()
-                .equals(previous.widened(kept).file());
+        replaced.differsAsSent =
+                !sent.withFile(earlier.kept(), earlier::row).file().equals(previous.file());
         replaced.mayLackItsBase = mayHaveLeftHistory(base);
         replaced.purgedAt = purgedStep <= step ? lastPurged().version() : 0;
         Set<String> leftOut = terms.leftOut(atBase);
@@ -371,7 +410,14 @@ final class Ledger {
                 && !options.reviews()
                 && !Boolean.TRUE.equals(ask.rule().allowLargeChange())
                 && gates.refuseChanges(
-                        (merges > 0 ? previous : steps.get(step).table()).without(leftOut), renames, guarded)) {
+                        (merges > 0 && at(base).exists()
+                                        ? columnsAt(lastStepOf(base)).tableWith(present)
+                                        : merges > 0
+                                                ? previous
+                                                : steps.get(step).table())
+                                .without(leftOut),
+                        renames,
+                        guarded)) {
             verdict.must().add(ErrorCode.TOO_MANY_CHANGED);
         }
         if (replaced.meeting.mayConflict()) {
@@ -404,23 +450,6 @@ final class Ledger {
                 .orElse("");
     }
 
-    /** The columns that came without a file, between a version and a later step, by their names after some renames, with their versions. */
-    private Map<String, Long> addedAfter(long base, Step step, Map<String, String> renames) {
-        Map<String, Long> added = new TreeMap<>();
-        for (long version = base + 1; version <= step.table().version(); version++) {
-            for (String column : at(version).columns()) {
-                String name = step.ids().nameOf(stepOf(version).ids().of(column));
-                if (stepOf(version).kind() == Commit.Kind.COLUMNS
-                        && !at(version - 1).columns().contains(column)
-                        && name != null
-                        && step.table().columns().contains(name)) {
-                    added.put(renames.getOrDefault(name, name), version);
-                }
-            }
-        }
-        return added;
-    }
-
     /** A merge counts as opened at a purge that it has outlasted, unless it would then end more edits. */
     private long baseOf(Ask ask, Ask.Opening opening, int step) {
         boolean moves = outlastsPurges(ask)
@@ -437,12 +466,21 @@ final class Ledger {
         return ask.isMerge() && !ask.isDryRun() && !ask.refuses();
     }
 
-    /** What a file that is saved as edits does to the table at a version. */
-    HandEdited handEdited(Ask ask, Model table) {
-        return new HandEdited(at(ask.options().base()), incoming(ask, table), table);
+    /** What a file that is saved as edits does to the table at a step. */
+    HandEdited handEdited(Ask ask, int step) {
+        Model table = steps.get(step).table();
+        Step base = stepOf(ask.options().base());
+        Map<String, String> names = base.ids().namesIn(steps.get(step).ids());
+        return new HandEdited(base.table().renamed(names), incoming(ask, table).renamed(names), table);
     }
 
-    private Verdict judgeAsEdits(Ask ask, Ask.Opening opening, Model table, Verdict verdict) {
+    FileChanges changesOfExport(Ask ask) {
+        Model base = at(ask.options().base());
+        return Replaced.changes(base.rows(), incoming(ask, base).rows());
+    }
+
+    private Verdict judgeAsEdits(Ask ask, Ask.Opening opening, int step, Verdict verdict) {
+        Model table = steps.get(step).table();
         Model base = at(opening.base());
         if (mayHaveLeftHistory(base.version())) {
             verdict.may().add(ErrorCode.VERSION_EXPIRED);
@@ -461,8 +499,18 @@ final class Ledger {
         Set<String> header =
                 replace.parts().getFirst().header().stream().map(Schema::fold).collect(Collectors.toSet());
         header.remove(replace.key());
-        if (!replace.key().equals(table.key()) || !replace.key().equals(base.key()) || !header.equals(base.columns())) {
+        String key = stepOf(base.version()).ids().of(replace.key());
+        if (!table.exists()
+                || !steps.get(step).ids().of(table.key()).equals(key)
+                || !replace.key().equals(base.key())
+                || !header.equals(base.columns())) {
             verdict.must().addAll(List.of(ErrorCode.SCHEMA_MISMATCH, ErrorCode.CONFLICT));
+        }
+        // The names that a dropped table's columns had are no longer known.
+        if (steps.subList(lastStepOf(base.version()), step + 1).stream()
+                        .anyMatch(each -> each.kind() == Commit.Kind.DROP)
+                && !base.names().equals(table.names())) {
+            verdict.may().add(ErrorCode.SCHEMA_MISMATCH);
         }
         try {
             Model file = incoming(ask, table);
@@ -475,44 +523,89 @@ final class Ledger {
             verdict.must().add(e.code());
             return verdict;
         }
-        // After an upload, a missing row may be the upload's doing, and columns may have gone or been renamed.
+        // After an upload, a missing row may be the upload's doing.
         boolean isReplaced = table.replacedAt() > base.version();
         if (isReplaced) {
             verdict.may().add(ErrorCode.CONFLICT);
         }
-        HandEdited edited = handEdited(ask, table);
-        if (edited.reversesAnEdit || (isReplaced ? edited.isContestedInARow : edited.isContested)) {
+        HandEdited edited = handEdited(ask, step);
+        if (edited.changesARemovedColumn
+                || edited.reversesAnEdit
+                || (isReplaced ? edited.isContestedInARow : edited.isContested)) {
             verdict.must().add(ErrorCode.CONFLICT);
         }
         return verdict;
     }
 
-    private Map<String, String> renames(Ask ask, Step step) {
-        if (!(ask.intent instanceof Intent.Restore restore)) {
-            return ask.renames();
-        }
-        if (restore.version() > step.table().version()) {
-            return Map.of();
-        }
-        Step source = stepOf(restore.version());
-        return step.ids().back(step.table(), source.ids(), source.table());
+    ColumnStory columnsAt(int step) {
+        return new ColumnStory(steps.subList(0, step + 1));
+    }
+
+    /** A line for each of the last steps. */
+    String storyOf(String key) {
+        return steps.subList(Math.max(0, steps.size() - 30), steps.size()).stream()
+                .map(step -> "\n%d %s%s with %s: %s over %s"
+                        .formatted(
+                                step.table().version(),
+                                step.kind(),
+                                step.isPurge()
+                                        ? " purged"
+                                        : step.replaced() != null && step.replaced().isMerge ? " merged" : "",
+                                step.ids().byName(),
+                                step.table().rows().get(key),
+                                step.table().file().get(key)))
+                .collect(Collectors.joining());
+    }
+
+    /** A line for each of the last steps that changed the columns or the file. */
+    String storyOfColumns() {
+        List<String> lines = steps.stream()
+                .filter(step -> step.kind() != Commit.Kind.EDIT)
+                .map(step -> "\n%d %s at %d ms with %s"
+                        .formatted(
+                                step.table().version(),
+                                step.kind(),
+                                step.atMillis(),
+                                step.ids().byName()))
+                .toList();
+        return String.join("", lines.subList(Math.max(0, lines.size() - 12), lines.size()));
+    }
+
+    /** Throws the refusal of a change of columns or its undo, if it has one at that step. */
+    ColumnIds columnsAfter(Intent change, int step) {
+        return change instanceof Intent.UndoColumns undo
+                ? columnsAt(step).afterUndoing(undo.version())
+                : columnsAt(step).after(((Intent.ChangeColumns) change).change());
     }
 
     /** Those of the table that a write makes of the present one. */
-    ColumnIds idsAfter(Ask ask, Model next) {
-        Step last = steps.getLast();
+    ColumnIds idsAfter(Ask ask, Model next, Replaced replaced) {
+        ColumnIds last = steps.getLast().ids();
+        if (replaced != null) {
+            return replaced.isRepeat ? last : replaced.ids;
+        }
         return switch (ask.intent) {
-            case Intent.Replace _ -> last.ids().renamed(ask.renames()).naming(next);
-            case Intent.Restore restore ->
-                last.ids()
-                        .renamed(renames(ask, last))
-                        .returning(
-                                last.table().renamed(renames(ask, last)),
-                                stepOf(restore.version()).ids(),
-                                at(restore.version()))
-                        .naming(next);
-            default -> last.ids().naming(next);
+            case Intent.ChangeColumns _, Intent.UndoColumns _ -> columnsAfter(ask.intent, lastStep());
+            case Intent.Create _, Intent.Drop _ -> ColumnIds.first(next);
+            default -> last;
         };
+    }
+
+    /** For each of a header's names whose column the table still has, the name of its rule at the upload's opening. */
+    private Map<String, String> rulesByHeader(ColumnIds header, Ask.Opening opening, int step) {
+        Map<String, String> names = header.namesIn(stepOf(opening.version()).ids());
+        names.keySet().removeIf(name -> !steps.get(step).ids().has(header.of(name)));
+        return names;
+    }
+
+    /** What its rows may be refused for, whatever their columns. */
+    private List<ErrorCode> flawsOf(Ask ask, Model table) {
+        try {
+            incoming(ask, table);
+            return List.of();
+        } catch (AlmanacException e) {
+            return List.of(e.code());
+        }
     }
 
     private Incoming.Way way(Ask ask, Ask.Opening opening, Model incoming) {
@@ -527,29 +620,29 @@ final class Ledger {
                 ask.sender());
     }
 
-    private void judgeColumns(Ask ask, long base, Set<String> kept, Model table, Verdict verdict) {
-        if (!table.exists()) {
-            return;
-        }
-        if (ask.intent instanceof Intent.Replace(UploadOptions options, String key, List<Csv> parts)) {
-            Set<String> header =
-                    parts.getFirst().header().stream().map(Schema::fold).collect(Collectors.toCollection(TreeSet::new));
-            header.remove(key);
-            header.remove(Csv.DELETE_COLUMN);
-            header.addAll(kept);
-            if (!key.equals(table.key())) {
+    private ColumnStory.Fit judgeColumns(Ask ask, Ask.Opening opening, long base, int step, Verdict verdict) {
+        Model table = steps.get(step).table();
+        String key = table.exists() ? steps.get(step).ids().of(table.key()) : null;
+        if (ask.intent instanceof Intent.Restore restore) {
+            ColumnStory.Fit fit = columnsAt(step).ofVersion(restore.version(), base);
+            Model source = at(Math.min(restore.version(), table.version()));
+            if (table.exists()
+                    && source.exists()
+                    && !key.equals(fit.own().of(source.key()))
+                    && table.version() > base) {
                 verdict.must().add(ErrorCode.CONFLICT);
             }
-            if ((!options.allowSchemaChange() || options.ruleOptions().mode() == RuleOptions.Mode.MERGE)
-                    && !(key.equals(table.key()) && header.equals(table.columns()))) {
-                verdict.must().add(ErrorCode.SCHEMA_MISMATCH);
-            }
-        } else if (ask.intent instanceof Intent.Restore restore && restore.version() <= table.version()) {
-            Model source = at(restore.version());
-            if (source.exists() && !source.key().equals(table.key()) && table.version() > base) {
-                verdict.must().add(ErrorCode.CONFLICT);
-            }
+            return fit;
         }
+        ColumnStory.Fit fit = columnsAt(step).ofFile(ask, opening.openedAt());
+        boolean hasKey = !table.exists() || key.equals(fit.own().of(((Intent.Replace) ask.intent).key()));
+        if (!hasKey) {
+            verdict.must().add(ErrorCode.CONFLICT);
+        }
+        if ((!ask.options().allowSchemaChange() || ask.isMerge()) && !(hasKey && fit.fits())) {
+            verdict.must().add(ErrorCode.SCHEMA_MISMATCH);
+        }
+        return fit;
     }
 
     private Model incoming(Ask ask, Model table) {

@@ -18,7 +18,11 @@ record Meanwhile(List<Ledger.Step> steps) {
             case Intent.Restore restore -> !restore.isUndo() || upload.beginsTenure();
             default -> !ask.isMerge() && !upload.isMerge;
         };
-        return steps.stream().anyMatch(step -> step.kind() == Commit.Kind.DROP || step.kind() == Commit.Kind.RESTORE)
+        boolean isRestore = ask.intent instanceof Intent.Restore && !ask.isUndo();
+        return steps.stream()
+                        .anyMatch(step -> step.kind() == Commit.Kind.DROP
+                                || step.kind() == Commit.Kind.RESTORE
+                                || (isRestore && step.kind() == Commit.Kind.COLUMNS && !step.isPurge()))
                 || uploads().anyMatch(isRival);
     }
 
@@ -39,10 +43,11 @@ record Meanwhile(List<Ledger.Step> steps) {
     }
 
     /** A file with the merges put into it, in their order. */
-    Model into(Model incoming, Map<String, String> renames) {
+    Model into(Model incoming, ColumnIds columns) {
         Map<String, Map<String, String>> file = new TreeMap<>(incoming.file());
         Map<String, Map<String, String>> erased = new TreeMap<>(incoming.erased());
         uploads().filter(upload -> upload.isMerge).forEach(merge -> {
+            Map<String, String> renames = merge.ids.namesIn(columns);
             file.keySet().removeIf(merge.named);
             erased.keySet().removeIf(merge.named);
             merge.incoming.file().forEach((key, row) -> {
@@ -56,21 +61,24 @@ record Meanwhile(List<Ledger.Step> steps) {
     }
 
     /** What the merges saved, for an undo. A repeat may have found the hours of some over. */
-    Merges merged(Merges now) {
+    Merges merged(Merges now, ColumnIds columns) {
         return uploads()
                 .filter(upload -> upload.isMerge)
-                .map(upload -> upload.merging.saved())
+                .map(upload -> upload.merging.saved().renamed(upload.ids.namesIn(columns)))
                 .reduce(Merges.NONE, Merges::then)
                 .doubting(row -> now.byKey().values().stream()
                         .noneMatch(present -> present.version() == row.version() && !present.mayBeForgotten()));
     }
 
-    LateUndo undo(long undone, Model earlier, Model now, Map<String, String> renames) {
+    LateUndo undo(long undone, Model earlier, Model now, ColumnIds columns) {
         List<LateUndo.Later> later = uploads()
                 .map(upload -> new LateUndo.Later(
-                        upload.isMerge ? upload.named : null, upload.before.edited(), upload.meeting))
+                        upload.isMerge ? upload.named : null,
+                        upload.before.edited(),
+                        upload.meeting,
+                        upload.ids.namesIn(columns)))
                 .toList();
-        return new LateUndo(undone, earlier.edited(), later, now.edited(), renames);
+        return new LateUndo(undone, earlier.edited(), later, now.edited());
     }
 
     private Stream<Replaced> uploads() {

@@ -16,8 +16,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A table at one moment, as plain maps. Column names are in lower case, and rows leave out the key column.
@@ -89,62 +92,77 @@ record Model(
         return row;
     }
 
-    /** Throws the refusal if a column isn't there, or if two would have one name. The file keeps the old names. */
+    /** With the key's. */
+    Set<String> names() {
+        Set<String> names = new TreeSet<>(columns);
+        Stream.ofNullable(key).forEach(names::add);
+        return names;
+    }
+
+    /** With each of its names changed to another, and none lost. */
     Model renamed(Map<String, String> names) {
-        if (names.isEmpty()) {
+        return inColumns(
+                names,
+                names().stream().map(name -> names.getOrDefault(name, name)).toList());
+    }
+
+    /** Renamed, and then with just these columns, the key among them. Those that it lacks are empty. */
+    Model inColumns(Map<String, String> names, Collection<String> all) {
+        if (!exists()) {
             return this;
-        }
-        if (!names.keySet().stream().allMatch(name -> name.equals(key) || columns.contains(name))) {
-            throw ErrorCode.UNKNOWN_COLUMN.because("");
         }
         String nextKey = names.getOrDefault(key, key);
-        Set<String> nextColumns = new TreeSet<>();
-        columns.forEach(column -> nextColumns.add(names.getOrDefault(column, column)));
-        if (nextColumns.size() < columns.size() || nextColumns.contains(nextKey)) {
-            throw ErrorCode.INVALID_REQUEST.because("");
-        }
-        Map<String, Map<String, String>> nextRows = new TreeMap<>(rows);
-        nextRows.replaceAll((_, row) -> Edited.not(row).renamed(names).row());
-        Map<String, Edited> nextEdited = new TreeMap<>(edited);
-        nextEdited.replaceAll((_, held) -> held.renamed(names));
-        return new Model(version, nextKey, nextColumns, nextRows, file, endsLines, nextEdited, replacedAt, erased);
-    }
-
-    /** Throws the refusal if there is no table, or it has the column. */
-    Model addColumn(String name) {
-        if (!exists() || name.equals(key) || columns.contains(name)) {
-            throw (exists() ? ErrorCode.CONFLICT : ErrorCode.TABLE_NOT_FOUND).because("");
-        }
-        Model wide = widened(Set.of(name));
-        return new Model(
-                version + 1, key, wide.columns, wide.rows, wide.file, endsLines, wide.edited, replacedAt, wide.erased);
-    }
-
-    /** With empty cells in those of the columns that it lacks. */
-    Model widened(Set<String> added) {
-        if (columns.containsAll(added)) {
-            return this;
-        }
-        Set<String> all = new TreeSet<>(columns);
-        all.addAll(added);
-        UnaryOperator<Map<String, Map<String, String>>> wide = narrow -> {
-            Map<String, Map<String, String>> next = new TreeMap<>(narrow);
-            next.replaceAll((_, row) -> project(row, all));
-            return next;
-        };
+        Set<String> next = new TreeSet<>(all);
+        next.remove(nextKey);
+        UnaryOperator<Map<String, String>> move =
+                row -> project(Edited.not(row).renamed(names).row(), next);
         Map<String, Edited> edits = new TreeMap<>(edited);
-        edits.replaceAll((_, was) -> new Edited(
-                project(was.row(), all), was.places(), was.met(), was.deletion(), was.editedAt(), was.replacedAt()));
+        edits.replaceAll((_, was) -> was.renamed(names).withRow(move.apply(was.row())));
         return new Model(
                 version,
-                key,
-                all,
-                wide.apply(rows),
-                wide.apply(file),
+                nextKey,
+                next,
+                changed(rows, (_, row) -> move.apply(row)),
+                changed(file, (_, row) -> move.apply(row)),
                 endsLines,
                 edits,
                 replacedAt,
-                wide.apply(erased));
+                changed(erased, (_, row) -> move.apply(row)));
+    }
+
+    /** With one column's cells, by key, in the table's rows, the file's and the erased ones. */
+    Model withCells(String column, Map<String, String> shown, Map<String, String> filed, Map<String, String> gone) {
+        Function<Map<String, String>, BiFunction<String, Map<String, String>, Map<String, String>>> filling =
+                cells -> (each, row) -> {
+                    Map<String, String> next = new TreeMap<>(row);
+                    next.put(column, cells.getOrDefault(each, ""));
+                    return next;
+                };
+        Map<String, Map<String, String>> nextRows = changed(rows, filling.apply(shown));
+        Map<String, Edited> edits = new TreeMap<>(edited);
+        edits.replaceAll((each, was) -> was.withRow(nextRows.get(each)));
+        return new Model(
+                version,
+                key,
+                columns,
+                nextRows,
+                changed(file, filling.apply(filed)),
+                endsLines,
+                edits,
+                replacedAt,
+                changed(erased, filling.apply(gone)));
+    }
+
+    Model numbered(long next) {
+        return new Model(next, key, columns, rows, file, endsLines, edited, replacedAt, erased);
+    }
+
+    private static Map<String, Map<String, String>> changed(
+            Map<String, Map<String, String>> rows,
+            BiFunction<String, Map<String, String>, Map<String, String>> change) {
+        Map<String, Map<String, String>> next = new TreeMap<>(rows);
+        next.replaceAll(change);
+        return next;
     }
 
     Model with(Map<String, Edited> edits) {

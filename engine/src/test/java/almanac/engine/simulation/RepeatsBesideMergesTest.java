@@ -9,6 +9,7 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
+import almanac.format.cells.ColumnChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -90,8 +91,10 @@ class RepeatsBesideMergesTest {
             scene.replace("", file(200, OLD));
             Scene.OpenUpload replace = scene.open("", file(200, OLD));
             scene.auditor.stop();
-            scene.call(
-                    engine -> engine.builder().uploads().addColumns(Scene.TABLE, new Caller("", "add"), List.of("b")));
+            scene.call(engine -> engine.builder()
+                    .uploads()
+                    .changeColumns(Scene.TABLE, new Caller("", "add"), ColumnChange.adding(List.of("b")))
+                    .version());
             scene.replace("mode=merge", "id,a,b", "k0,merged,1");
 
             assertThat(replace.finish().first()).isNotNull();

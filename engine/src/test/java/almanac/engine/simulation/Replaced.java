@@ -34,6 +34,9 @@ final class Replaced {
     final Model before;
     final Model incoming;
 
+    /** The table's from its commit on. */
+    final ColumnIds ids;
+
     /** The keys that meet their edits. */
     final Predicate<String> named;
 
@@ -51,7 +54,7 @@ final class Replaced {
 
     private final Incoming terms;
     private final Sizes sizes;
-    private final Map<String, String> renames;
+    private final ColumnIds idsBefore;
 
     /** What the reply says of the file, and how many merges were put into it. */
     record Sizes(long rows, long previousRows, long merges) {}
@@ -62,6 +65,8 @@ final class Replaced {
             long order,
             Model before,
             Model incoming,
+            ColumnIds idsBefore,
+            ColumnIds ids,
             Merging merging,
             Sizes sizes,
             long base,
@@ -71,7 +76,8 @@ final class Replaced {
         this.isMerge = ask.isMerge();
         this.source = ask.rule().source();
         this.sizes = sizes;
-        this.renames = ask.renames();
+        this.idsBefore = idsBefore;
+        this.ids = ids;
         this.before = before;
         this.incoming = incoming;
         this.named = isMerge ? merging.saved().byKey()::containsKey : _ -> true;
@@ -86,14 +92,16 @@ final class Replaced {
     /** A file that only later merges make the table's is none. */
     boolean allowsRepeat(boolean isOne) {
         boolean repeats = !isMerge
-                && renames.isEmpty()
+                && ids.byName().equals(idsBefore.byName())
                 && terms.way() instanceof Incoming.Upload
                 && before.hasShapeOf(incoming)
                 && before.file().equals(incoming.file())
                 && before.erased().isEmpty()
                 && !meeting.endsAnEdit();
         return isOne == (repeats && !(sizes.merges() > 0 && differsAsSent))
-                || (!isOne && sizes.merges() > 0 && mayLackItsBase);
+                || (!isOne && sizes.merges() > 0 && mayLackItsBase)
+                // The first file in the columns that a change has left is a new one.
+                || (!isOne && !(idsBefore.isAsSent() && ids.isAsSent()));
     }
 
     void checkRepeat(boolean isOne) {
@@ -109,6 +117,9 @@ final class Replaced {
 
     Model result() {
         Map<String, Edited> edited = new TreeMap<>(beginsTenure() ? meeting.edits() : meeting.editsAndEnded());
+        if (beginsTenure() && terms.way() instanceof Incoming.Upload) {
+            edited.replaceAll((_, held) -> held.withoutRemovedColumns());
+        }
         // A restore brings back erased rows as they were, and a merge leaves those of the keys that it doesn't name.
         incoming.erased()
                 .forEach((key, row) -> edited.computeIfPresent(key, (_, held) -> held.madeOver(row, terms.base())));
@@ -141,9 +152,10 @@ final class Replaced {
                 .isEqualTo(List.of(!before.exists(), sizes.rows(), sizes.previousRows(), sizes.merges(), terms.base()));
         assertThat(result.unsure()).as("the keys that an undo is unsure of").isNull();
         if (result.changes() != null) {
-            Map<String, Map<String, String>> previous = new TreeMap<>(before.file());
-            previous.replaceAll((_, row) -> Edited.not(row).renamed(renames).row());
-            assertThat(result.changes()).as("against the previous file").isEqualTo(changes(previous, incoming.file()));
+
+            assertThat(result.changes())
+                    .as("against the previous file")
+                    .isEqualTo(changes(before.file(), incoming.file()));
         }
         merging.check(result.mergedRows());
         Map<Count, Long> counts = counts(result.edits());

@@ -9,15 +9,13 @@ import almanac.engine.protocol.UploadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Checks what writers are told: a version must be their own, and a refusal must have been true at some moment. */
 final class Replies {
     /** An upload that so many builders have failed to finish is given up. */
     private static final int MAX_ATTEMPTS = 4;
-
-    /** A column is given up once so many uploads in a row have got in before it. */
-    private static final int TRIES_TO_ADD = 4;
 
     private final Auditor auditor;
 
@@ -43,9 +41,7 @@ final class Replies {
                 .orElseThrow(() -> new AssertionError("the result of another upload went to " + ask));
         if (ask.options().ruleOptions().mode() == RuleOptions.Mode.EDITS) {
             assertThat(result.base()).as("the base of %s", ask).isEqualTo(opening.base());
-            assertThat(result.changes())
-                    .as("the changes of %s", ask)
-                    .isEqualTo(ledger.handEdited(ask, ledger.at(result.version())).changes);
+            assertThat(result.changes()).as("the changes of %s", ask).isEqualTo(ledger.changesOfExport(ask));
             assertThat(ask.commits.contains(result.version()))
                     .as("whether %s has the version that it was told", ask)
                     .isEqualTo(ask.makesVersion(result));
@@ -100,7 +96,7 @@ final class Replies {
                                         .anyMatch(twin ->
                                                 twin.intent instanceof Intent.Replace && isJustified(twin, code)));
         if (!justified) {
-            throw new AssertionError("nothing justifies " + code + " for " + ask);
+            throw new AssertionError("nothing justifies " + code + " for " + ask + ask.ledger.storyOfColumns());
         }
     }
 
@@ -114,10 +110,9 @@ final class Replies {
                                         .skip(ask.firstPolicy)
                                         .anyMatch(policy ->
                                                 states(ask).anyMatch(table -> new Gates(policy).refuse(batch, table))));
-            case Intent.AddColumn(String name) ->
-                code == ErrorCode.CONFLICT
-                        && (states(ask).anyMatch(table -> table.columns().contains(name))
-                                || ask.openings.size() >= TRIES_TO_ADD);
+            case Intent.ChangeColumns _, Intent.UndoColumns _ ->
+                IntStream.rangeClosed(ask.binding.firstStep, ask.ledger.lastStep())
+                        .anyMatch(step -> refusalOf(() -> ask.ledger.columnsAfter(ask.intent, step)) == code);
             case Intent.Create(Model shape) ->
                 code == ErrorCode.TABLE_EXISTS
                         && states(ask).anyMatch(table -> table.exists() && !table.hasShapeOf(shape));
@@ -171,8 +166,12 @@ final class Replies {
     }
 
     private static ErrorCode refusalOf(Model table, Batch batch) {
+        return refusalOf(() -> table.edit(0, batch.steps()));
+    }
+
+    private static ErrorCode refusalOf(Runnable write) {
         try {
-            table.edit(0, batch.steps());
+            write.run();
             return null;
         } catch (AlmanacException e) {
             return e.code();

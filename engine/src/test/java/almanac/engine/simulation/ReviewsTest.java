@@ -12,6 +12,8 @@ import almanac.engine.port.Body;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.upload.Reviews;
+import almanac.format.cells.ColumnChange;
+import almanac.format.cells.Rename;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -147,11 +149,24 @@ class ReviewsTest {
         Scene.nightly(scene -> {
             scene.replace("", file(1000, OLD));
             UploadResult review = scene.replace(REVIEW, file(1000, "new"));
-            scene.send(scene.auditor.ask(scene.ledger, new Intent.AddColumn("b")));
+            scene.send(scene.auditor.ask(scene.ledger, new Intent.ChangeColumns(ColumnChange.adding(List.of("b")))));
             scene.patch("k1", "b=added");
             assertThat(exportOf(scene, review)).contains("k1,new,added");
             approve(scene, review);
             assertThat(scene.rows()).contains("k1,new,added");
+        });
+    }
+
+    @Test
+    void followsColumnsThatAreRemovedAndRenamedMeanwhile() {
+        Scene.nightly(scene -> {
+            scene.replace("", "id,a,b", "k,1,2");
+            UploadResult review = scene.replace(REVIEW, "id,a,b", "k,secret,4");
+            ColumnChange change = new ColumnChange(List.of("b"), List.of("a"), List.of(new Rename("b", "a")));
+            scene.send(scene.auditor.ask(scene.ledger, new Intent.ChangeColumns(change)));
+            assertThat(exportOf(scene, review)).containsExactly("k,4,");
+            assertThat(approve(scene, review).schema().columns()).containsExactly("id", "a", "b");
+            assertThat(scene.rows()).containsExactly("k,4,");
         });
     }
 

@@ -202,13 +202,21 @@ final class Scene {
                         options(query), Schema.fold(header.getFirst()), List.of(new Csv(header, rows, false))));
     }
 
+    static UploadResult changeColumns(Engine engine, Ask ask) {
+        return ask.intent instanceof Intent.UndoColumns undo
+                ? engine.builder().uploads().undo(ask.table(), ask.caller, undo.upload())
+                : engine.builder()
+                        .uploads()
+                        .changeColumns(ask.table(), ask.caller, ((Intent.ChangeColumns) ask.intent).change());
+    }
+
     /** Sends a write, for the first time or again, and completes with its version. */
     CompletableFuture<Long> start(Ask ask) {
         return front.serve(engine -> switch (ask.intent) {
             case Batch batch ->
                 edit(engine, ask.table(), ask.caller, batch.edits()).version();
-            case Intent.AddColumn(String name) ->
-                engine.builder().uploads().addColumns(ask.table(), ask.caller, List.of(name));
+            case Intent.ChangeColumns _, Intent.UndoColumns _ ->
+                changeColumns(engine, ask).version();
             case Intent.Drop _ -> engine.tables().drop(ask.table(), ask.caller);
             case Intent.Create(Model shape) ->
                 engine.tables()

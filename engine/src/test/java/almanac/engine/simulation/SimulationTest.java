@@ -32,6 +32,7 @@ class SimulationTest {
                         "replace too_many_changed",
                         "restore ok",
                         "undo ok",
+                        "columns ok",
                         "drop ok",
                         "export ok",
                         "edit row_changed",
@@ -100,6 +101,19 @@ class SimulationTest {
                         "superseded rows",
                         "expiries",
                         "repeats");
+    }
+
+    @Test
+    void promisesHoldWhileColumnsChange() {
+        Map<String, Integer> tally = new TreeMap<>();
+        Seeds.fixed(0, 5)
+                .andFresh(2)
+                .playUntilMet(
+                        tally,
+                        seed -> Simulation.runWithColumns(seed, tally),
+                        "columns ok",
+                        "upload over a column",
+                        "purged columns");
     }
 
     @Test

@@ -16,6 +16,7 @@ import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.MergedRows;
 import almanac.engine.upload.UploadLog;
+import almanac.format.cells.ColumnChange;
 import almanac.format.cells.Row;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.Table;
@@ -295,7 +296,10 @@ class StandingMergesTest {
             story.replace("", "a,1", "b,1", "c,1");
             story.merge("a,2");
             Scene.OpenUpload slow = scene.open(MERGE, "id,v", "b,2");
-            scene.call(engine -> engine.builder().uploads().addColumns(TABLE, story.caller(), List.of("w")));
+            scene.call(engine -> engine.builder()
+                    .uploads()
+                    .changeColumns(TABLE, story.caller(), ColumnChange.adding(List.of("w")))
+                    .version());
             slow.finish();
             scene.replace(MERGE, "id,v,w", "c,2,2");
 

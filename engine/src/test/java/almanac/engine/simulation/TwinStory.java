@@ -18,6 +18,7 @@ import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.UploadOptions;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.MergedRows;
+import almanac.format.cells.ColumnChange;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ final class TwinStory {
             new Operation(22, this::replace),
             new Operation(4, this::changeColumns),
             new Operation(2, this::rename),
-            new Operation(4, this::addColumn),
+            new Operation(9, this::changeColumnsAtOnce),
             new Operation(3, this::shrink),
             new Operation(14, this::merge),
             new Operation(8, this::repeat),
@@ -73,6 +74,7 @@ final class TwinStory {
 
     private final List<TwinFile> files = new ArrayList<>();
     private final List<UploadResult> uploads = new ArrayList<>();
+    private final List<UploadResult> columnChanges = new ArrayList<>();
     private final List<Long> versionsAtWaits = new ArrayList<>();
 
     /** Each commits an upload whose parts were sent some steps ago. */
@@ -162,16 +164,27 @@ final class TwinStory {
         send(changed(files.getLast().under(header)), option(0.9, "allow_schema_change=true"));
     }
 
-    private void addColumn() {
-        String column = dice.among(TwinFile.COLUMNS);
-        twin.write(
-                "add the column " + column,
-                (engine, caller) -> engine.builder().uploads().addColumns(TABLE, caller, List.of(column)),
-                version -> version);
+    /** Or takes such a change back. */
+    private void changeColumnsAtOnce() {
+        UploadResult result;
+        if (!columnChanges.isEmpty() && dice.chance(0.35)) {
+            UploadResult undone = recent(columnChanges);
+            result = twin.write(
+                    "columns back from version " + undone.version(),
+                    (engine, caller) -> engine.builder().uploads().undo(TABLE, caller, undone.upload()),
+                    TwinStory::shown);
+        } else {
+            ColumnChange change = ColumnChanger.anyChange(dice, null, table.cellNames());
+            result = twin.write(
+                    "columns " + change,
+                    (engine, caller) -> engine.builder().uploads().changeColumns(TABLE, caller, change),
+                    TwinStory::shown);
+        }
+        Stream.ofNullable(result).forEach(columnChanges::add);
     }
 
     private void rename() {
-        String from = dice.among(table.cellNames());
+        String from = dice.among(table.cellNames().isEmpty() ? TwinFile.COLUMNS : table.cellNames());
         String to = dice.among(TwinFile.COLUMNS);
         List<String> header = table.header().stream()
                 .map(name -> name.equals(from) ? to : name)
@@ -262,7 +275,8 @@ final class TwinStory {
         versionsAtWaits.addFirst(reads.version);
         if (versionsAtWaits.size() > Twin.STEPS_KEPT) {
             // Past its window, an outcome goes whenever its run is next merged.
-            uploads.removeIf(upload -> upload.version() <= versionsAtWaits.get(Twin.STEPS_KEPT));
+            Stream.of(uploads, columnChanges)
+                    .forEach(all -> all.removeIf(upload -> upload.version() <= versionsAtWaits.get(Twin.STEPS_KEPT)));
         }
     }
 
@@ -411,8 +425,8 @@ final class TwinStory {
                 edit();
             }
         }
-        if (dice.chance(0.05)) {
-            addColumn();
+        if (dice.chance(0.15)) {
+            changeColumnsAtOnce();
         }
         if (dice.chance(isMerge ? 0.7 : 0.25)) {
             upload(

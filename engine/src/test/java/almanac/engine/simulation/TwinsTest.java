@@ -47,7 +47,7 @@ class TwinsTest {
                     .as("what the twins met")
                     .containsKeys("replace ok", "merge ok", "as_edits ok", "commit ok", "undo ok", "restore ok")
                     .containsKeys("purge ok", "replace conflict", "edit row_changed", "differences", "folds")
-                    .containsKeys("merges in commit", "merges in late-undo", "repeats");
+                    .containsKeys("merges in commit", "merges in late-undo", "repeats", "columns ok");
         }
     }
 

@@ -17,6 +17,7 @@ import almanac.engine.rebase.Rebased;
 import almanac.engine.upload.UploadLog;
 import almanac.format.rule.Fate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +34,7 @@ final class Uploader {
     private final Life life;
     private final Client client;
     private final List<Machine> builders;
+    private final Map<Ledger, ColumnChanger> changers = new HashMap<>();
 
     Uploader(Workload work) {
         this.work = work;
@@ -44,6 +46,14 @@ final class Uploader {
 
     void step() {
         Ledger ledger = work.anyTable();
+        if (dice.chance(work.isNightly ? 0.04 : 0.15)) {
+            // Beside the next upload, or before it.
+            CompletableFuture<?> changed = life.spawn(() -> {
+                life.sleep(dice.spread(300));
+                return changeColumns(ledger);
+            });
+            life.awaitDone(changed, dice.oneOf(0, 2000));
+        }
         if (dice.chance(work.hasFeeds ? 0.02 : work.isNightly ? 0.05 : 0.2)) {
             restore(ledger);
             return;
@@ -171,6 +181,20 @@ final class Uploader {
                         .uploads()
                         .restore(ask.table(), ask.caller, version, restore.base(), restore.refuse()),
                 checking(ask));
+    }
+
+    boolean changeColumns(Ledger ledger) {
+        ColumnChanger changer = changers.computeIfAbsent(ledger, _ -> new ColumnChanger(dice));
+        Ask ask = work.auditor.ask(ledger, changer.next(ledger.now()));
+        client.once("columns " + ask.caller.token(), builders, engine -> Scene.changeColumns(engine, ask), reply -> {
+            if (reply.refusal() == null) {
+                work.replies.committed(ask, reply.value().version());
+                changer.note(reply.value());
+            } else {
+                work.replies.refused(ask, reply.refusal());
+            }
+        });
+        return true;
     }
 
     private void undo(Ledger ledger, UploadResult upload) {

@@ -4,6 +4,7 @@ import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -27,6 +28,17 @@ public final class Cells {
             cells.add(in.text());
         }
         return cells;
+    }
+
+    /** A row that is cut to so many cells, or filled up with empty ones. */
+    public static byte[] resized(byte[] stored, int cellCount) {
+        int end = 0;
+        int cells = 0;
+        for (; cells < cellCount && end < stored.length; cells++) {
+            end = Projection.endOfCell(stored, end);
+        }
+        int length = end + cellCount - cells;
+        return length == stored.length ? stored : Arrays.copyOf(stored, length);
     }
 
     /** A quoted ETag that depends on the row's content alone: no upload, compaction or order of columns changes it. */

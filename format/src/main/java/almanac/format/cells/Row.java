@@ -10,13 +10,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A row's cells as UTF-8, in stored order. Nobody changes the arrays. */
 public record Row(byte[][] cells) {
+    private static final byte[] EMPTY = {};
+
     public static Row of(List<String> texts) {
         return new Row(texts.stream().map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new));
     }
 
-    /** From the stored form: see {@link Schema}. */
+    /** From the stored form: see {@link Schema}. Cells that it lacks are empty. */
     public static @Nullable Row decode(byte @Nullable [] stored, int cellCount) {
-        return stored == null ? null : read(new Decoder(stored), cellCount);
+        return stored == null ? null : decode(stored, 0, stored.length, cellCount);
+    }
+
+    public static Row decode(byte[] stored, int from, int to, int cellCount) {
+        byte[][] cells = new byte[cellCount][];
+        Decoder in = new Decoder(stored, from);
+        for (int cell = 0; cell < cellCount; cell++) {
+            cells[cell] = in.position() < to ? in.bytes() : EMPTY;
+        }
+        return new Row(cells);
     }
 
     public static Row read(Decoder in, int cellCount) {
@@ -39,9 +50,11 @@ public record Row(byte[][] cells) {
         return out.toBytes();
     }
 
-    /** In other columns, each of which has its position in these among the sources. */
+    /** In other columns, each of which has its position in these among the sources, or -1 if it is to be empty. */
     public Row moved(int[] sources) {
-        return new Row(Arrays.stream(sources).mapToObj(cell -> cells[cell]).toArray(byte[][]::new));
+        return new Row(Arrays.stream(sources)
+                .mapToObj(cell -> cell < 0 ? EMPTY : cells[cell])
+                .toArray(byte[][]::new));
     }
 
     public List<String> texts() {

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table's columns in its own order and spelling, and its key. A stored row holds the <em>cells</em>: the columns but
- * the one at {@code keyIndex}, in this order, each as a varint length and UTF-8 bytes.
+ * A table's columns in its own order and spelling, and its key. A row holds the <em>cells</em>: the columns but
+ * the one at {@code keyIndex}, in this order, each as a varint length and UTF-8 bytes. {@link Columns} tells how a table stores them.
  *
  * @param keyIndex the column that is the stored key, or -1 with a {@code kind}: then every column is a cell
  * @param kind null if the key is one column that matches exactly
@@ -101,11 +101,6 @@ public record Schema(
     /** With the key at the same positions. */
     public Schema withColumns(List<String> names) {
         return new Schema(names, keyIndex, kind);
-    }
-
-    /** With more columns at its end. */
-    public Schema plus(List<String> names) {
-        return withColumns(Stream.concat(columns.stream(), names.stream()).toList());
     }
 
     /** Whether these are its columns, apart from order and letter case. */

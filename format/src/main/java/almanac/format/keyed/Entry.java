@@ -2,9 +2,12 @@ package almanac.format.keyed;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.format.cells.Columns;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Row;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,23 @@ public record Entry(
         long[] versions = new long[row.cells().length];
         Arrays.fill(versions, version);
         return new Entry(version, Presence.PRESENT, version, versions, row.cells());
+    }
+
+    /**
+     * A put that follows this entry. It leaves the cells of removed columns as they were, with their edits, for an undo to bring back.
+     *
+     * @param row has a cell for every stored one
+     */
+    public Entry followedByPut(long putVersion, Row row, @Nullable Row file, Projection projection) {
+        Entry put =
+                put(putVersion, projection.removesAny() ? new Row(row.cells().clone()) : row);
+        for (int cell = 0; projection.removesAny() && cell < cells.length; cell++) {
+            if (projection.removes(cell)) {
+                put.cellVersions[cell] = cellVersions[cell];
+                put.cells[cell] = cells[cell] != null ? cells[cell] : (file != null ? file : row).cells()[cell];
+            }
+        }
+        return put;
     }
 
     /** {@code sinceVersion} is its {@link #rowVersion}. */
@@ -121,17 +141,29 @@ public record Entry(
         return new Entry(version, presence, rowVersion, cellVersions, filled, tags);
     }
 
-    /** In other columns, each of which has its position in these among the sources. */
+    /** In other columns, each of which has its position in these among the sources, or -1. A whole row stays one. */
     public Entry moved(int[] sources) {
-        long[] versions =
-                Arrays.stream(sources).mapToLong(cell -> cellVersions[cell]).toArray();
+        byte[] unheld = isWhole() ? new byte[0] : null;
         return new Entry(
                 version,
                 presence,
                 rowVersion,
-                versions,
-                new Row(cells).moved(sources).cells(),
+                Arrays.stream(sources)
+                        .mapToLong(cell -> cell < 0 ? 0 : cellVersions[cell])
+                        .toArray(),
+                Arrays.stream(sources)
+                        .mapToObj(cell -> cell < 0 ? unheld : cells[cell])
+                        .toArray(byte[][]::new),
                 tags);
+    }
+
+    /** With only the cells that a table shows, in their positions there. */
+    public Entry shown(Columns columns) {
+        return columns.projection().removesAny()
+                ? moved(IntStream.range(0, columns.schema().cellCount())
+                        .map(columns.projection()::storedCell)
+                        .toArray())
+                : this;
     }
 
     /** The value of a cell that is held. */

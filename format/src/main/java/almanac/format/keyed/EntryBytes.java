@@ -3,6 +3,9 @@ package almanac.format.keyed;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
+import almanac.format.cells.Cells;
+import almanac.format.cells.Columns;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Row;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +69,8 @@ public final class EntryBytes {
 
     /**
      * Lays an entry that isn't whole over a file's row, and returns where the result ends. The target may be either
-     * source, and has room for both.
+     * source, and has room for both. If the row ends before the entry's last cell, it returns minus the number of cells that
+     * the row lacks, for another try with those.
      */
     public static int overlay(
             byte[] entry, int offset, byte[] row, int rowStart, int rowEnd, byte[] target, int position) {
@@ -76,7 +80,8 @@ public final class EntryBytes {
         stamps.number();
         int own = stampsEnd;
         int nextOwn = nextCell(stamps, stampsEnd);
-        for (int cell = 0, from = rowStart; from < rowEnd; cell++) {
+        int cell = 0;
+        for (int from = rowStart; from < rowEnd; cell++) {
             int length = cellBytes(row, from);
             if (cell == nextOwn) {
                 int ownLength = cellBytes(entry, own);
@@ -90,7 +95,11 @@ public final class EntryBytes {
             }
             from += length;
         }
-        return position;
+        int lastOwn = -1;
+        for (; nextOwn >= 0; nextOwn = nextCell(stamps, stampsEnd)) {
+            lastOwn = nextOwn;
+        }
+        return lastOwn < 0 ? position : cell - lastOwn - 1;
     }
 
     static byte[] encode(Entry entry) {
@@ -133,7 +142,7 @@ public final class EntryBytes {
             return decodeFormat1(value, cellCount, file);
         }
         Places places = new Places(cellCount);
-        read(stored, 0, places);
+        read(stored, 0, stored.length, places);
         return places.toEntry();
     }
 
@@ -142,27 +151,38 @@ public final class EntryBytes {
         return 4 * moreCells;
     }
 
-    /** The entry in a table with more cells at its end, which are empty in its file and which no edit holds. */
-    public static Value widened(Value value, int cellCount, int moreCells) {
+    /** The entry with nothing in the cells of removed columns. Their edits stay, since one may be all that keeps its row. */
+    public static Value erased(Value value, Columns columns) {
+        Projection projection = columns.projection();
         byte[] stored = value.bytes();
-        if (value.kind().deletes() || !isWhole(stored, 0)) {
+        if (value.kind().deletes() || !projection.removesAny()) {
             return value;
         }
-        Entry entry = decode(value, cellCount, null);
-        if (stored[0] != 0 && entry.presence() == Entry.Presence.FREE) {
-            // Only the file tells what a patch of format 1 holds.
-            return new Value(value.kind(), Arrays.copyOf(stored, stored.length + moreCells));
+        if (isWhole(stored, 0) && stored[0] != 0) {
+            // Only the file tells what an entry of format 1 holds.
+            int start = cellsAt(stored, 0);
+            byte[] cells = Cells.resized(
+                    projection.erased(Arrays.copyOfRange(stored, start, stored.length)), countOf(stored, start));
+            return new Value(
+                    value.kind(),
+                    new Encoder()
+                            .raw(stored, 0, start)
+                            .raw(cells, 0, cells.length)
+                            .toBytes());
         }
-        byte[][] cells = Arrays.copyOf(entry.cells(), cellCount + moreCells);
-        Arrays.fill(cells, cellCount, cells.length, new byte[0]);
-        return new Entry(
-                        entry.version(),
-                        entry.presence(),
-                        entry.rowVersion(),
-                        Arrays.copyOf(entry.cellVersions(), cells.length),
-                        cells,
-                        entry.tags())
-                .encode();
+        Entry entry = decode(value, columns.storedCells(), null);
+        byte[][] cells = entry.cells();
+        Arrays.setAll(cells, cell -> cells[cell] != null && projection.removes(cell) ? new byte[0] : cells[cell]);
+        return entry.encode();
+    }
+
+    /** How many cells follow a position. */
+    private static int countOf(byte[] stored, int start) {
+        int count = 0;
+        for (int at = start; at < stored.length; at += cellBytes(stored, at)) {
+            count++;
+        }
+        return count;
     }
 
     /** False for an entry of format 1. */
@@ -173,14 +193,16 @@ public final class EntryBytes {
     /** As {@link #decode}. An entry of format 1 is read from a copy in today's format. */
     public static void read(ValueAt entry, ValueAt file, Places places) {
         if (isCurrent(entry)) {
-            read(entry.bytes, entry.from, places);
+            read(entry.bytes, entry.from, entry.to, places);
         } else {
             int cellCount = places.spans.length;
-            read(encode(decodeFormat1(entry.toValue(), cellCount, file.toRow(cellCount))), 0, places);
+            byte[] current = encode(decodeFormat1(entry.toValue(), cellCount, file.toRow(cellCount)));
+            read(current, 0, current.length, places);
         }
     }
 
-    private static void read(byte[] stored, int offset, Places places) {
+    /** A whole entry has empty copies in the columns that were added after it was written. */
+    private static void read(byte[] stored, int offset, int end, Places places) {
         Decoder in = new Decoder(stored, offset + 1);
         long version = in.number();
         int shape = in.count();
@@ -190,18 +212,23 @@ public final class EntryBytes {
         places.rowVersion = version;
         places.presence = PRESENCES[shape & PRESENCE_BITS];
         boolean isPut = (shape & PLAIN) != 0 && places.presence == Entry.Presence.PRESENT;
+        boolean isWhole = (shape & WHOLE) != 0;
+        places.held = 0;
         for (int cell = 0; cell < places.spans.length; cell++) {
-            places.versions[cell] = isPut ? version : 0;
-            places.spans[cell] = isPut ? in.span() : Span.ABSENT;
+            boolean isOwn = isPut && in.position() < end;
+            places.versions[cell] = isOwn ? version : 0;
+            places.spans[cell] = isOwn ? in.span() : isWhole ? Span.of(end, 0) : Span.ABSENT;
+            places.held += isOwn ? 1 : 0;
         }
-        places.filled = isPut ? places.spans.length : 0;
-        places.held = places.filled;
+        places.filled = isWhole ? places.spans.length : 0;
         if ((shape & PLAIN) != 0) {
             return;
         }
         int stampsEnd = in.count() + in.position();
         places.rowVersion = version - in.number();
-        for (Decoder values = new Decoder(stored, stampsEnd); in.position() < stampsEnd; places.filled++) {
+        for (Decoder values = new Decoder(stored, stampsEnd);
+                in.position() < stampsEnd;
+                places.filled += isWhole ? 0 : 1) {
             int cell = in.count();
             long age = in.number();
             places.versions[cell] = age == 0 ? 0 : version - age + 1;
@@ -220,19 +247,21 @@ public final class EntryBytes {
         }
         long putVersion = version - in.number();
         long[] versions = new long[cellCount];
-        Arrays.fill(versions, putVersion);
+        int ownCells = countOf(value.bytes(), cellsStart);
+        Arrays.fill(versions, 0, ownCells, putVersion);
         while (in.position() < cellsStart) {
             versions[in.count()] = in.number();
         }
-        byte[][] cells = Row.read(in, cellCount).cells();
+        byte[][] cells = Row.decode(value.bytes(), cellsStart, value.bytes().length, cellCount)
+                .cells();
         for (int cell = 0; cell < cellCount; cell++) {
             if (versions[cell] == 0 && file != null && Arrays.equals(cells[cell], file.cells()[cell])) {
                 cells[cell] = null;
-            } else {
+            } else if (cell < ownCells) {
                 versions[cell] = Math.max(1, versions[cell]);
             }
         }
-        boolean put = putVersion > 0 || (file == null && cellCount == 0);
+        boolean put = putVersion > 0 || (file == null && ownCells == 0);
         return put
                 ? new Entry(version, Entry.Presence.PRESENT, Math.max(1, putVersion), versions, cells)
                 : new Entry(version, Entry.Presence.FREE, 0, versions, cells);

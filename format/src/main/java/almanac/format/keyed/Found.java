@@ -2,6 +2,8 @@ package almanac.format.keyed;
 
 import almanac.format.bytes.Buffer;
 import almanac.format.bytes.Span;
+import almanac.format.cells.Projection;
+import java.util.Arrays;
 
 /** The cells that a lookup has found so far, end to end. What it reads next is copied behind them, and checked there. */
 public final class Found {
@@ -57,7 +59,21 @@ public final class Found {
         int rowEnd = Span.start(row) + Span.length(row);
         byte[] bytes = reserve(rowEnd + Span.length(row) + Span.length(entry));
         int end = EntryBytes.overlay(bytes, Span.start(entry), bytes, Span.start(row), rowEnd, bytes, rowEnd);
+        if (end < 0) {
+            Arrays.fill(reserve(rowEnd - end), rowEnd, rowEnd - end, (byte) 0);
+            return keepUnder(entry, Span.of(Span.start(row), Span.length(row) - end));
+        }
         return keep(Span.of(rowEnd, end - rowEnd));
+    }
+
+    /** Keeps what is shown of a row that was kept before, or is {@link Span#ABSENT}. */
+    public long keepShown(long row, Projection projection) {
+        if (row == Span.ABSENT) {
+            return row;
+        }
+        byte[] bytes = reserve(size + Span.length(row) + projection.growthBytes() + FIRST_READ_BYTES);
+        int end = projection.write(bytes, Span.start(row), Span.start(row) + Span.length(row), bytes, size);
+        return keep(Span.of(size, end - size));
     }
 
     /** Forgets all but the first so many bytes. */

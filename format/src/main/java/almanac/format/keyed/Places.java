@@ -55,10 +55,10 @@ public final class Places {
         return Arrays.copyOfRange(bytes, Span.start(span), Span.start(span) + Span.length(span));
     }
 
-    /** Notes where each cell of a stored row is. */
-    public static void readCells(byte[] row, int from, long[] cells) {
+    /** Notes where each cell of a stored row is. Those that it lacks are empty. */
+    public static void readCells(byte[] row, int from, int to, long[] cells) {
         for (int cell = 0, at = from; cell < cells.length; cell++) {
-            cells[cell] = KeyedFile.varint(row, at);
+            cells[cell] = at < to ? KeyedFile.varint(row, at) : Span.of(to, 0);
             at = Span.start(cells[cell]) + Span.length(cells[cell]);
         }
     }

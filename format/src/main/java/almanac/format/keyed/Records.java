@@ -1,8 +1,10 @@
 package almanac.format.keyed;
 
+import almanac.format.bytes.Buffer;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
 import almanac.format.cells.KeyHash;
+import almanac.format.cells.Projection;
 import java.util.Arrays;
 
 /** Walks records that lie end to end in an array: key length, value length, key, value. */
@@ -96,6 +98,24 @@ public final class Records {
 
     public byte[] value() {
         return Arrays.copyOfRange(bytes, valueStart, end);
+    }
+
+    /** Those that are left, as a table shows them. */
+    public Records shown(Projection projection) {
+        if (projection.isNone()) {
+            return this;
+        }
+        Encoder out = new Encoder(limit - end);
+        Buffer row = new Buffer(256);
+        while (next()) {
+            byte[] cells = row.reach(end - valueStart + projection.growthBytes());
+            int length = projection.write(bytes, valueStart, end, cells, 0);
+            out.number(keyLength())
+                    .number(length)
+                    .raw(bytes, keyStart, keyLength())
+                    .raw(cells, 0, length);
+        }
+        return of(out);
     }
 
     public void copyTo(Encoder out) {

@@ -23,7 +23,8 @@ public record Value(Layer.Kind kind, byte[] bytes) {
             return null;
         }
         byte[] row = new byte[bytes.length + file.length];
-        return Arrays.copyOf(row, EntryBytes.overlay(bytes, 0, file, 0, file.length, row, 0));
+        int end = EntryBytes.overlay(bytes, 0, file, 0, file.length, row, 0);
+        return end >= 0 ? Arrays.copyOf(row, end) : cellsOver(Arrays.copyOf(file, file.length - end));
     }
 
     /** {@code file} is the key's row in the file that lies beneath the entry. */

@@ -2,7 +2,6 @@ package almanac.format.keyed;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.format.bytes.Decoder;
 import almanac.format.cells.Row;
 import almanac.format.cells.Rows;
 import java.util.Arrays;
@@ -63,7 +62,7 @@ public final class ValueAt {
     }
 
     public @Nullable Row toRow(int cellCount) {
-        return isRow() ? Row.read(new Decoder(bytes, from), cellCount) : null;
+        return isRow() ? Row.decode(bytes, from, to, cellCount) : null;
     }
 
     public boolean hasBytesOf(ValueAt other) {

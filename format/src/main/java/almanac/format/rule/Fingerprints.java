@@ -1,5 +1,6 @@
 package almanac.format.rule;
 
+import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
 import almanac.format.cells.KeyHash;
@@ -37,10 +38,24 @@ final class Fingerprints {
     /** Of each cell of a stored row, laid out as a row. */
     static byte[] ofRow(byte[] row, int cellCount) {
         long[] cells = new long[cellCount];
-        Places.readCells(row, 0, cells);
+        Places.readCells(row, 0, row.length, cells);
         Encoder out = new Encoder();
         for (long cell : cells) {
             out.bytes(of(row, cell));
+        }
+        return out.toBytes();
+    }
+
+    /** The fingerprints of a row, with those of empty cells for the columns that were added since. */
+    static byte[] padded(byte[] prints, int cellCount) {
+        Encoder out = new Encoder().raw(prints, 0, prints.length);
+        Decoder in = new Decoder(prints);
+        for (int cell = 0; cell < cellCount; cell++) {
+            if (in.hasMore()) {
+                in.span();
+            } else {
+                out.bytes(of(prints, Span.of(0, 0)));
+            }
         }
         return out.toBytes();
     }

@@ -46,7 +46,7 @@ public record MergeLog(List<Step> steps) {
     public record Merge(long version, Terms terms, byte @Nullable [] cells) implements Step {
         /** With empty cells for the columns that have been added since. */
         public @Nullable Row row(int cellCount) {
-            return cells == null ? null : Row.decode(Arrays.copyOf(cells, cells.length + cellCount), cellCount);
+            return Row.decode(cells, cellCount);
         }
 
         private int bytes() {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param millis the steady time of its commit. No two merges of a table have the same
  * @param opening its place in the order of the table's openings
- * @param lacking the ids of the columns that were added while it was open, and that it came without
+ * @param lacking the ids of the columns that it came without: those that were added while it was open, and removed ones
  */
 public record MergeStamp(long millis, State state, long opening, List<Long> lacking) {
     private static final int FORMAT_VERSION = 1;
@@ -49,7 +49,7 @@ public record MergeStamp(long millis, State state, long opening, List<Long> lack
         return millis > endedMillis && (state == State.ROW || state == State.REMOVAL);
     }
 
-    /** Whether the merge had the column with that id. A column's id is the time at which it was added. */
+    /** Whether the merge had the column with that id. See {@link almanac.format.cells.Columns} for how ids and times compare. */
     public boolean has(long column) {
         return column < millis && !lacking.contains(column);
     }

@@ -3,6 +3,7 @@ package almanac.format.rule;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Row;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.Layer;
@@ -183,12 +184,16 @@ public final class Notes {
     }
 
     /** Whether a place of the entry is in a clash that lasts. {@code file} is the key's row in the last file. */
-    public static boolean showClash(@Nullable Value stored, Presumptions ofBase, Entry entry, @Nullable Row file) {
+    public static boolean showClash(
+            @Nullable Value stored, Presumptions ofBase, Entry entry, @Nullable Row file, Projection projection) {
         Presumed presumed = new Presumed(ofBase);
         Notes known = new Notes(entry.cells().length).read(ValueAt.of(stored));
         for (int place = ROW; place < entry.cells().length; place++) {
             long version = place == ROW ? entry.rowEditedAt() : entry.cellVersions()[place];
             Note note = known.of(place, version);
+            if (place != ROW && projection.removes(place)) {
+                continue;
+            }
             if (note != null
                     ? note.clash
                     : version > 0
@@ -201,23 +206,26 @@ public final class Notes {
     }
 
     /** As {@link #showClash}, for a place with which a file has agreed. */
-    public static boolean showAgreement(@Nullable Value stored, Presumptions ofBase, Entry entry, @Nullable Row file) {
+    public static boolean showAgreement(
+            @Nullable Value stored, Presumptions ofBase, Entry entry, @Nullable Row file, Projection projection) {
         Presumed presumed = new Presumed(ofBase);
         Notes known = new Notes(entry.cells().length).read(ValueAt.of(stored));
-        return IntStream.range(ROW, entry.cells().length).anyMatch(place -> {
-            long version = place == ROW ? entry.rowEditedAt() : entry.cellVersions()[place];
-            Note note = known.of(place, version);
-            if (note != null) {
-                return note.agrees();
-            }
-            return version > 0
-                    && known.lasting(place) == null
-                    && file != null
-                    && presumed.agreement(version).millis() != NO_AGREEMENT
-                    && (place == ROW
-                            ? entry.presence() == Entry.Presence.PRESENT
-                            : Arrays.equals(entry.cell(place), file.cells()[place]));
-        });
+        return IntStream.range(ROW, entry.cells().length)
+                .filter(place -> place == ROW || !projection.removes(place))
+                .anyMatch(place -> {
+                    long version = place == ROW ? entry.rowEditedAt() : entry.cellVersions()[place];
+                    Note note = known.of(place, version);
+                    if (note != null) {
+                        return note.agrees();
+                    }
+                    return version > 0
+                            && known.lasting(place) == null
+                            && file != null
+                            && presumed.agreement(version).millis() != NO_AGREEMENT
+                            && (place == ROW
+                                    ? entry.presence() == Entry.Presence.PRESENT
+                                    : Arrays.equals(entry.cell(place), file.cells()[place]));
+                });
     }
 
     /** Whether any note is of a clash, whatever has been edited since. */
@@ -235,23 +243,6 @@ public final class Notes {
     public static boolean haveLastingValue(Value stored, int cellCount) {
         Notes known = new Notes(cellCount).read(ValueAt.of(stored));
         return IntStream.range(ROW, cellCount).anyMatch(place -> known.lasting(place) != null);
-    }
-
-    /** For a table with more cells at its end, which are empty. Only an erased row has something for each. */
-    public static Value widened(Value stored, int moreCells) {
-        byte[] bytes = stored.bytes();
-        Decoder in = new Decoder(bytes);
-        if ((in.count() & HAS_ERASED_ROW) == 0) {
-            return stored;
-        }
-        in.number();
-        Encoder out = new Encoder().raw(bytes, 0, in.position());
-        byte[] row = in.bytes();
-        byte[] more = Fingerprints.ofRow(new byte[moreCells], moreCells);
-        out.number(row.length + more.length).raw(row, 0, row.length).raw(more, 0, more.length);
-        return new Value(
-                stored.kind(),
-                out.raw(bytes, in.position(), bytes.length - in.position()).toBytes());
     }
 
     /** Such notes are written only to hide earlier ones. */
@@ -283,8 +274,8 @@ public final class Notes {
             keyWasAbsent = (deleted & 1) != 0;
         }
         if ((head & HAS_ERASED_ROW) != 0) {
-            long row = in.span();
-            erasedRow.moveTo(Layer.Kind.BASE, stored.bytes, Span.start(row), Span.start(row) + Span.length(row));
+            byte[] row = Fingerprints.padded(in.bytes(), notes.length + ROW);
+            erasedRow.moveTo(Layer.Kind.BASE, row, 0, row.length);
         }
         while (in.position() < stored.to) {
             int flags = in.count();

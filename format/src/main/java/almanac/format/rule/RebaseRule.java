@@ -1,8 +1,8 @@
 package almanac.format.rule;
 
 import almanac.format.bytes.Span;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Row;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.Entry.Presence;
 import almanac.format.keyed.EntryBytes;
@@ -30,7 +30,7 @@ public final class RebaseRule {
     /** The value of the row's place where there is a row. Every place of an absent row has {@code ABSENT}. */
     private static final long THERE = Span.of(0, 0);
 
-    private final Schema from;
+    private final Columns from;
     private final Terms terms;
     private final Presumed presumedBefore;
     private final Presumed presumedAfter;
@@ -75,18 +75,22 @@ public final class RebaseRule {
 
     private long holdsUntilMillis = Long.MAX_VALUE;
 
-    /** {@code from} has the table's columns under the names that the upload gives them. */
-    public RebaseRule(Schema from, Schema to, Terms terms, Presumptions before, Presumptions after) {
+    /**
+     * @param carriesOn whether it is a merge or a repeat, and so in the table's own columns. The edits of removed columns then stay as
+     *     they are, for an undo to bring back. Any other upload ends them, and counts none
+     */
+    public RebaseRule(
+            Columns from, Columns to, boolean carriesOn, Terms terms, Presumptions before, Presumptions after) {
         this.from = from;
         this.terms = terms;
         presumedBefore = new Presumed(before);
         presumedAfter = new Presumed(after);
-        verdicts = new Verdicts(from, to, terms.base());
+        verdicts = new Verdicts(from, to, carriesOn, terms.base());
         sources = verdicts.sources;
-        now = new Places(from.cellCount());
-        known = new Notes(from.cellCount());
+        now = new Places(from.storedCells());
+        known = new Notes(from.storedCells());
         knownToRestored = new Notes(sources.length);
-        oldCells = new long[from.cellCount()];
+        oldCells = new long[from.storedCells()];
         freshCells = new long[sources.length];
         votes = new int[sources.length];
         notes = new Note[sources.length - Notes.ROW];
@@ -95,8 +99,8 @@ public final class RebaseRule {
     }
 
     /** Whether an entry that the rule leaves alone is still right in the upload's columns. */
-    public static boolean keepsPositions(Schema from, Schema to) {
-        return new Verdicts(from, to, 0).keepsPositions;
+    public static boolean keepsPositions(Columns from, Columns to, boolean carriesOn) {
+        return new Verdicts(from, to, carriesOn, 0).keepsPositions;
     }
 
     /**
@@ -135,11 +139,14 @@ public final class RebaseRule {
         known.read(storedNotes);
         isOldErased = !old.isRow() && known.erasedRow.isRow();
         if (isOldErased) {
-            Places.readCells(known.erasedRow.bytes, known.erasedRow.from, oldCells);
+            Places.readCells(known.erasedRow.bytes, known.erasedRow.from, known.erasedRow.to, oldCells);
         }
         meetEachPlace();
         if (!fresh.isRow() && clashed && terms.onClash() == Terms.OnClash.FILE) {
             endEarlierPlaces();
+        }
+        if (verdicts.shown.removesAny()) {
+            keepRemovedCells();
         }
         result = null;
         changed = null;
@@ -229,12 +236,20 @@ public final class RebaseRule {
     }
 
     public Fate fate() {
-        return new Fate(isRebased(), kept, clashed, isOverwritten(), isSettled(), result().before(), result().after());
+        return new Fate(
+                isRebased(),
+                kept,
+                clashed,
+                isOverwritten(),
+                isSettled(),
+                verdicts.shown.shownIfAny(result().before()),
+                verdicts.shown.shownIfAny(result().after()));
     }
 
     /** Whether the cells of the table's row have more than so many bytes now. */
     public boolean leavesMoreThan(long bytes) {
-        Row after = (long) entry().length() + fresh.length() <= bytes ? null : result().after();
+        Row after =
+                (long) entry().length() + fresh.length() <= bytes ? null : verdicts.shown.shownIfAny(result().after());
         return after != null && after.bytes() > bytes;
     }
 
@@ -243,7 +258,7 @@ public final class RebaseRule {
         boolean earlierStay = terms.earlier() == Terms.Earlier.STAND && terms.onClash() != Terms.OnClash.FILE;
         for (int cell : verdicts.removed) {
             if (now.versions[cell] > (earlierStay ? 0 : terms.base()) && Span.length(now.spans[cell]) > 0) {
-                return from.cellNames().get(cell);
+                return from.names().get(from.cellIds().get(cell));
             }
         }
         return null;
@@ -282,7 +297,7 @@ public final class RebaseRule {
         };
         for (int cell = 0; cell < sources.length; cell++) {
             int source = sources[cell];
-            verdicts.cells[cell] = source >= 0 && now.versions[source] > 0
+            verdicts.cells[cell] = source >= 0 && now.versions[source] > 0 && !verdicts.shown.removes(cell)
                     ? meet(source, cell, now.versions[source], now.spans[source], true)
                     : Verdict.SETTLES;
         }
@@ -411,6 +426,19 @@ public final class RebaseRule {
         }
     }
 
+    /** No file meets the edits of a removed column. They last as long as their row, but don't keep it from going. */
+    private void keepRemovedCells() {
+        boolean rowStays = fresh.isRow() || verdicts.row == Verdict.STAYS;
+        for (Verdict cell : verdicts.cells) {
+            rowStays |= cell == Verdict.STAYS;
+        }
+        for (int cell = 0; rowStays && cell < sources.length; cell++) {
+            if (verdicts.shown.removes(cell) && sources[cell] >= 0 && now.versions[sources[cell]] > 0) {
+                verdicts.cells[cell] = Verdict.STAYS;
+            }
+        }
+    }
+
     /** Returns whether the entry is sure to stay as it is. */
     private boolean noteWhatStays() {
         written.begin(now.version);
@@ -427,7 +455,11 @@ public final class RebaseRule {
         int staying = 0;
         for (int cell = 0; cell < sources.length; cell++) {
             if (verdicts.cells[cell] == Verdict.STAYS) {
-                note(cell, now.spans[sources[cell]]);
+                if (verdicts.shown.removes(cell)) {
+                    keepNote(cell);
+                } else {
+                    note(cell, now.spans[sources[cell]]);
+                }
                 staying++;
             }
         }
@@ -483,6 +515,14 @@ public final class RebaseRule {
         }
     }
 
+    private void keepNote(int cell) {
+        Note note = known.of(cell, now.versions[cell]);
+        note = note != null ? note : known.lasting(cell);
+        if (note != null) {
+            written.add(cell, note);
+        }
+    }
+
     private Verdicts.Result result() {
         if (result == null) {
             Row freshRow = fresh.toRow(sources.length);
@@ -501,7 +541,7 @@ public final class RebaseRule {
     private static void read(ValueAt given, ValueAt own, long[] cells) {
         own.moveTo(given);
         if (own.isRow()) {
-            Places.readCells(own.bytes, own.from, cells);
+            Places.readCells(own.bytes, own.from, own.to, cells);
         }
     }
 

@@ -1,7 +1,7 @@
 package almanac.format.rule;
 
+import almanac.format.cells.Columns;
 import almanac.format.cells.Row;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Value;
@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Has the edits that an undo brings back meet the merges since, in their order and on their own terms. Any thread. */
@@ -19,7 +18,7 @@ public final class Replay {
     public record State(
             Value entry, @Nullable Value notes, @Nullable Row row) {}
 
-    private final Schema schema;
+    private final Columns columns;
     private final Presumptions presumed;
     private final long undone;
     private final long nowMillis;
@@ -29,16 +28,15 @@ public final class Replay {
 
     /**
      * @param presumed those of the version that comes back
-     * @param sources for each of its cells, the position in the table
+     * @param table show the same columns as those that come back
      */
-    public Replay(Schema schema, Presumptions presumed, Terms ofUndo, int[] sources) {
-        this.schema = schema;
+    public Replay(Columns columns, Presumptions presumed, Terms ofUndo, Columns table) {
+        this.columns = columns;
         this.presumed = presumed;
-        this.sources = sources;
         undone = ofUndo.base();
         nowMillis = ofUndo.nowMillis();
-        back = new int[sources.length];
-        IntStream.range(0, sources.length).forEach(cell -> back[sources[cell]] = cell);
+        sources = columns.storedCellsIn(table);
+        back = table.storedCellsIn(columns);
     }
 
     /**
@@ -92,7 +90,7 @@ public final class Replay {
         private void advance() {
             while (steps.peek() instanceof MergeLog.Merge merge) {
                 steps.remove();
-                Row row = merge.row(sources.length);
+                Row row = merge.row(back.length);
                 state = meet(state, row == null ? null : row.moved(sources), merge.terms());
                 last = merge;
             }
@@ -135,7 +133,7 @@ public final class Replay {
     }
 
     private State meet(State state, @Nullable Row row, Terms terms) {
-        RebaseRule rule = new RebaseRule(schema, schema, terms, presumed, presumed);
+        RebaseRule rule = new RebaseRule(columns, columns, /* carriesOn= */ true, terms, presumed, presumed);
         ValueAt none = new ValueAt();
         rule.meet(ValueAt.of(state.entry), ValueAt.of(state.notes), at(state.row), at(row), none, none);
         return new State(rule.entry().toValue(), rule.notes().toValue(), row);

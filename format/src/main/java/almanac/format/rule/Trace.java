@@ -115,7 +115,7 @@ public record Trace(long mergedAt, List<Ended> ended, MergeLog log) {
         byte[][] cells = row.cells().clone();
         for (int cell = 0; cell < cells.length; cell++) {
             int place = sources[cell];
-            if (ended.stream().anyMatch(edit -> edit.place == place && edit.version > version)) {
+            if (ended.stream().anyMatch(edit -> place >= 0 && edit.place == place && edit.version > version)) {
                 cells[cell] = null;
             }
         }

@@ -1,7 +1,8 @@
 package almanac.format.rule;
 
+import almanac.format.cells.Columns;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Row;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.Entry.Presence;
 import java.util.Arrays;
@@ -11,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the {@link RebaseRule} has decided for each place of a key, and the entry and the rows that follow from that. */
 final class Verdicts {
-    private static final byte[] EMPTY = new byte[0];
 
     enum Verdict {
         STAYS,
@@ -23,13 +23,16 @@ final class Verdicts {
     record Result(
             Entry entry, @Nullable Row before, @Nullable Row after, boolean overwritten, boolean settled) {}
 
-    /** For each cell of the upload's schema, its position in the table's, or -1 if it is added. */
+    /** For each stored cell of the upload, its position in the table's rows, or -1 if it has no edits there that may stay. */
     final int[] sources;
 
-    /** The table's cells that the upload lacks. */
+    /** The cells that the table shows and the upload lacks. */
     final int[] removed;
 
     final boolean keepsPositions;
+
+    /** Of the upload's rows. */
+    final Projection shown;
 
     /** By the upload's cells. */
     final Verdict[] cells;
@@ -38,19 +41,25 @@ final class Verdicts {
 
     private final long base;
 
-    Verdicts(Schema from, Schema to, long base) {
-        List<String> before = from.cellNames();
-        List<String> after = to.cellNames();
+    /** As {@link RebaseRule} takes them. */
+    Verdicts(Columns from, Columns to, boolean carriesOn, long base) {
         this.base = base;
-        sources = to.cellsIn(from);
-        removed = IntStream.range(0, before.size())
-                // A restore may bring another key. The old one's cells go with their rows, as a plain key does.
-                .filter(cell -> Schema.indexOf(after, before.get(cell)) < 0
-                        && !from.key().contains(before.get(cell)))
-                .toArray();
-        keepsPositions =
-                Arrays.equals(sources, IntStream.range(0, before.size()).toArray());
+        shown = to.projection();
+        int[] same = IntStream.range(0, from.storedCells()).toArray();
+        sources = carriesOn ? same : to.storedCellsIn(from);
+        keepsPositions = carriesOn || (from.isPlain() && Arrays.equals(sources, same));
+        removed = keepsPositions ? new int[0] : removed(from, to);
         cells = new Verdict[sources.length];
+    }
+
+    private static int[] removed(Columns from, Columns to) {
+        int[] targets = from.storedCellsIn(to);
+        List<Long> ids = from.cellIds();
+        // A restore may bring another key. The old one's cells go with their rows, as a plain key does.
+        List<Long> key = from.keyIds();
+        return IntStream.range(0, targets.length)
+                .filter(cell -> targets[cell] < 0 && !from.projection().removes(cell) && !key.contains(ids.get(cell)))
+                .toArray();
     }
 
     /** @param returning has the cells with which a row that stays whole is filled first */
@@ -128,6 +137,7 @@ final class Verdicts {
         for (int cell = 0; cell < sources.length && !changed; cell++) {
             changed = cells[cell] == verdict
                     && sources[cell] >= 0
+                    && !shown.removes(cell)
                     && now.holds(sources[cell])
                     && (after == null || !Arrays.equals(now.cell(sources[cell]), after.cells()[cell]));
         }
@@ -143,11 +153,6 @@ final class Verdicts {
     }
 
     private @Nullable Row move(@Nullable Row cellsBefore) {
-        if (cellsBefore == null || keepsPositions) {
-            return cellsBefore;
-        }
-        byte[][] moved = new byte[sources.length][];
-        Arrays.setAll(moved, cell -> sources[cell] < 0 ? EMPTY : cellsBefore.cells()[sources[cell]]);
-        return new Row(moved);
+        return cellsBefore == null || keepsPositions ? cellsBefore : cellsBefore.moved(sources);
     }
 }

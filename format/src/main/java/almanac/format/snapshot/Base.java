@@ -4,6 +4,7 @@ import almanac.format.bytes.Address;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Tagged;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public record Base(
         long version, long replacedAt, Content content, List<Past> past, long oldestVersion, Lineage lineage) {
     public static final Base NONE = new Base(0, 0, new Dropped(new byte[0]), List.of(), 0);
-    static final int FORMAT_VERSION = 6;
+    static final int FORMAT_VERSION = 7;
 
     private static final int LINEAGE_TAG = 1;
     private static final int SYNC_NOTE_TAG = 2;
@@ -43,7 +44,7 @@ public record Base(
 
     /** One whose lineage begins with it. */
     public Base(long version, long replacedAt, Content content, List<Past> past, long oldestVersion) {
-        this(version, replacedAt, content, past, oldestVersion, Lineage.unknown(version, replacedAt, content));
+        this(version, replacedAt, content, past, oldestVersion, Lineage.unknown(version, replacedAt));
     }
 
     /**
@@ -100,32 +101,30 @@ public record Base(
      * @param notes runs of {@link Notes}, oldest first
      * @param uploadedMillis when the last file was committed, or 0. A restore leaves it as it is
      * @param presumed what holds of the places that have no notes
-     * @param renames those under which its upload met the edits, for its report
      */
-    public record Live(
-            Schema schema,
-            FileLayer file,
-            List<Run> notes,
-            Presumptions presumed,
-            List<Rename> renames,
-            long uploadedMillis)
+    public record Live(Columns columns, FileLayer file, List<Run> notes, Presumptions presumed, long uploadedMillis)
             implements Content {
         public static Live empty(Schema schema) {
-            return of(schema, FileLayer.EMPTY);
+            return of(Columns.of(schema), FileLayer.EMPTY);
         }
 
         /** Of a table whose edits no upload has met. */
-        public static Live of(Schema schema, FileLayer file) {
-            return new Live(schema, file, List.of(), Presumptions.NONE, List.of(), 0);
+        public static Live of(Columns columns, FileLayer file) {
+            return new Live(columns, file, List.of(), Presumptions.NONE, 0);
         }
 
         /** The same content in other files. */
         public Live with(FileLayer sameFile, List<Run> sameNotes) {
-            return new Live(schema, sameFile, sameNotes, presumed, renames, uploadedMillis);
+            return new Live(columns, sameFile, sameNotes, presumed, uploadedMillis);
+        }
+
+        /** The same stored rows and notes. */
+        public Live with(Columns others) {
+            return new Live(others, file, notes, presumed, uploadedMillis);
         }
 
         public Live uploadedAt(long millis) {
-            return new Live(schema, file, notes, presumed, renames, millis);
+            return new Live(columns, file, notes, presumed, millis);
         }
     }
 
@@ -134,7 +133,12 @@ public record Base(
 
     /** Null if there is no such table. */
     public @Nullable Schema schema() {
-        return content instanceof Live live ? live.schema() : null;
+        return content instanceof Live live ? live.columns().schema() : null;
+    }
+
+    /** Null if there is no such table. */
+    public @Nullable Columns columns() {
+        return content instanceof Live live ? live.columns() : null;
     }
 
     public FileLayer file() {
@@ -262,8 +266,7 @@ public record Base(
     /** The same, holding that object for its columns, which equals its own. */
     public Base sharing(Schema equal) {
         Live own = (Live) content;
-        Live shared = new Live(equal, own.file(), own.notes(), own.presumed(), own.renames(), own.uploadedMillis());
-        return new Base(version, replacedAt, shared, past, oldestVersion, lineage);
+        return with(own.with(own.columns().sharing(equal)));
     }
 
     public Base with(Lineage next) {
@@ -272,6 +275,14 @@ public record Base(
 
     public Base with(Standing next) {
         return with(lineage.with(next));
+    }
+
+    public Base with(ColumnHistory next) {
+        return with(lineage.with(next));
+    }
+
+    public Base with(Live same) {
+        return new Base(version, replacedAt, same, past, oldestVersion, lineage);
     }
 
     public Base with(Deliveries next) {
@@ -284,7 +295,8 @@ public record Base(
                 past.stream().filter(earlier -> earlier.version() == version).toList();
         return new Base(version, replacedAt, content, folds, oldestVersion)
                 .with(lineage.deliveries())
-                .with(lineage.standing());
+                .with(lineage.standing())
+                .with(lineage.columns().onlyFormerAt(version));
     }
 
     /** For one whose lineage begins with it. The count tells a table that was never replaced from one of an earlier release. */
@@ -365,16 +377,16 @@ public record Base(
     public FileRef encode() {
         Encoder out = new Encoder().number(FORMAT_VERSION).number(version).number(replacedAt);
         new Tagged()
-                .with(LINEAGE_TAG, lineage, Lineage.unknown(version, replacedAt, content), Lineage::encode)
+                .with(LINEAGE_TAG, lineage, Lineage.unknown(version, replacedAt), Lineage::encode)
                 .with(SYNC_NOTE_TAG, lineage.deliveries().noteBesideTag(), (note, to) -> to.text(note))
                 .encode(out);
         switch (content) {
             case Dropped(byte[] settings) -> out.flag(false).bytes(settings);
             case Live live -> {
-                live.schema().encode(out.flag(true));
+                live.columns().encode(out.flag(true));
                 live.file().encode(out);
                 live.presumed().encode(out.list(live.notes(), Run::encode));
-                out.list(live.renames(), Rename::encode);
+
                 out.number(live.uploadedMillis());
             }
         }
@@ -382,26 +394,28 @@ public record Base(
         return FileRef.seal(out);
     }
 
-    public static Base decode(byte[] file) {
-        if (file[0] == 1) {
-            return decodeFormat1(new Decoder(file, 1));
+    public static Base decode(byte[] stored) {
+        if (stored[0] == 1) {
+            return decodeFormat1(new Decoder(stored, 1));
         }
-        int format = Math.clamp(file[0], 2, FORMAT_VERSION);
-        Decoder in = new Decoder(file).expectFormat(format, "a base");
+        int format = Math.clamp(stored[0], 2, FORMAT_VERSION);
+        Decoder in = new Decoder(stored).expectFormat(format, "a base");
         long version = in.number();
         long replacedAt = in.number();
         Tagged tagged = format > 3 ? Tagged.decode(in, LAST_TAG, "a base") : new Tagged();
-        Content content = in.flag()
-                ? new Live(
-                        Schema.decode(in),
-                        FileLayer.decode(in, format),
-                        in.list(Run::decode),
-                        Presumptions.decode(in, format > 5),
-                        in.list(Rename::decode),
-                        in.number())
-                : new Dropped(in.bytes());
-        Lineage lineage = tagged.get(
-                LINEAGE_TAG, Lineage.unknown(version, replacedAt, content), from -> Lineage.decode(from, format));
+        Content content;
+        Lineage unknown = Lineage.unknown(version, replacedAt);
+        if (in.flag()) {
+            Columns columns = format > 6 ? Columns.decode(in) : Columns.of(Schema.decode(in));
+            FileLayer file = FileLayer.decode(in, format);
+            List<Run> notes = in.list(Run::decode);
+            Presumptions presumed = Presumptions.decode(in, format > 5);
+            unknown = format > 6 ? unknown : unknown.with(FormerColumns.of(version, in.list(Rename::decode)));
+            content = new Live(columns, file, notes, presumed, in.number());
+        } else {
+            content = new Dropped(in.bytes());
+        }
+        Lineage lineage = tagged.get(LINEAGE_TAG, unknown, from -> Lineage.decode(from, format));
         String syncNote = tagged.get(SYNC_NOTE_TAG, Decoder::text);
         if (syncNote != null) {
             lineage = lineage.with(lineage.deliveries().noting(syncNote));
@@ -417,7 +431,7 @@ public record Base(
         return new Base(
                 version,
                 replacedAt,
-                schema == null ? NONE.content() : Live.of(schema, file),
+                schema == null ? NONE.content() : Live.of(Columns.of(schema), file),
                 in.list(from -> {
                     long began = from.number();
                     return new Past(

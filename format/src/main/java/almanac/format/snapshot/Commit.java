@@ -3,6 +3,7 @@ package almanac.format.snapshot;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Tagged;
+import almanac.format.cells.ColumnChange;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Run;
@@ -50,7 +51,7 @@ public record Commit(
         RECOVER,
         /** Clears keys whose edits have expired. */
         EXPIRY,
-        /** Adds empty columns. */
+        /** Adds, removes or renames columns, and changes no stored row. */
         COLUMNS;
 
         /** Whether its change is a run of entries, and its base stays. */
@@ -74,15 +75,15 @@ public record Commit(
      *
      * @param restoredVersion the one that a restore or an undo went back to, or 0
      */
-    public record Details(Action action, long restoredVersion, List<String> addedColumns) {
+    public record Details(Action action, long restoredVersion, ColumnChange columns) {
         @SuppressWarnings("EnumOrdinal")
         private void encode(Encoder out) {
-            out.number(action.ordinal()).number(restoredVersion).list(addedColumns, (name, to) -> to.text(name));
+            columns.encode(out.number(action.ordinal()).number(restoredVersion));
         }
 
         @SuppressWarnings("EnumOrdinal")
         private static Details decode(Decoder in) {
-            return new Details(Action.values()[in.count()], in.number(), in.list(Decoder::text));
+            return new Details(Action.values()[in.count()], in.number(), ColumnChange.decode(in));
         }
     }
 

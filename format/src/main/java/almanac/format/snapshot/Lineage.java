@@ -30,8 +30,7 @@ public record Lineage(
         ColumnHistory columns,
         Standing standing) {
     /** Of a base that tells nothing of it. No upload from before that base can be committed onto it. */
-    static Lineage unknown(long version, long replacedAt, Base.Content content) {
-        List<Rename> renames = content instanceof Base.Live live ? live.renames() : List.of();
+    static Lineage unknown(long version, long replacedAt) {
         return new Lineage(
                 replacedAt,
                 replacedAt,
@@ -41,7 +40,7 @@ public record Lineage(
                 new Trail(List.of(), 0, 0),
                 List.of(),
                 Deliveries.NONE,
-                ColumnHistory.of(new ColumnHistory.Step(version, renames)),
+                ColumnHistory.NONE,
                 Standing.NONE);
     }
 
@@ -57,7 +56,7 @@ public record Lineage(
                 kept,
                 deliveries,
                 columns,
-                standing.emptied());
+                standing.with(List.of()));
     }
 
     /** After a replace that is no repeat. */
@@ -180,10 +179,11 @@ public record Lineage(
                 trail,
                 in.list(Kept::decode),
                 Deliveries.decode(in),
-                baseFormat > 4
+                baseFormat > 6
                         ? ColumnHistory.decode(in)
-                        : ColumnHistory.decodeFormat4(
-                                in, new ColumnHistory.Step(tenure.version(), ofTenure), trail.merges()),
+                        : baseFormat > 4
+                                ? FormerColumns.decode(in)
+                                : FormerColumns.decodeFormat4(in, tenure.version(), ofTenure, trail.merges()),
                 baseFormat > 5 ? Standing.decode(in) : Standing.NONE);
     }
 }

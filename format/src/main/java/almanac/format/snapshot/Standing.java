@@ -5,10 +5,8 @@ import almanac.format.bytes.Encoder;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.rule.MergeStamp;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -20,11 +18,9 @@ import java.util.stream.Stream;
  * @param lapsedMillis the hours of the merges up to this time had ended when the table's setting was changed
  * @param endedMillis a replace has had the last word over the merges up to this time
  * @param lastOpening the highest {@link MergeStamp#opening}
- * @param columns for the first cells, the time at which each one's column was added. The others were always there
  */
-public record Standing(
-        List<Run> runs, long lastMillis, long lapsedMillis, long endedMillis, long lastOpening, List<Long> columns) {
-    public static final Standing NONE = new Standing(List.of(), 0, 0, 0, 0, List.of());
+public record Standing(List<Run> runs, long lastMillis, long lapsedMillis, long endedMillis, long lastOpening) {
+    public static final Standing NONE = new Standing(List.of(), 0, 0, 0, 0);
 
     private static final int HOUR_MILLIS = 3_600_000;
 
@@ -45,51 +41,29 @@ public record Standing(
                 : Math.clamp(nowMillis - Math.round(hours * HOUR_MILLIS), lapsedMillis, lastMillis);
     }
 
-    /** The id of each of so many cells' columns. */
-    public List<Long> columnIds(int cellCount) {
-        return IntStream.range(0, cellCount).mapToObj(this::columnId).toList();
-    }
-
-    /** @param sources for each of the next cells, its position among the present ones, or -1 if it is new */
-    public Standing withCells(int[] sources) {
-        long last = lastMillis;
-        List<Long> next = new ArrayList<>();
-        for (int source : sources) {
-            next.add(source < 0 ? ++last : columnId(source));
-        }
-        return new Standing(runs, last, lapsedMillis, endedMillis, lastOpening, trimmed(next));
+    /** After so many new columns have taken the next times as their ids. */
+    public Standing numbering(int columns) {
+        return new Standing(runs, lastMillis + columns, lapsedMillis, endedMillis, lastOpening);
     }
 
     /** The stamps were written before the time was known, and take it from their run. */
     public Standing merged(Run stamps, long nowMillis, long opening) {
         long millis = Math.max(nowMillis, lastMillis + 1);
-        return new Standing(runs, millis, lapsedMillis, endedMillis, Math.max(lastOpening, opening), columns)
+        return new Standing(runs, millis, lapsedMillis, endedMillis, Math.max(lastOpening, opening))
                 .and(List.of(new Run(stamps.inserts(), stamps.deletes(), millis)));
     }
 
     public Standing lapsedThrough(long millis) {
-        return new Standing(runs, lastMillis, millis, endedMillis, lastOpening, columns);
+        return new Standing(runs, lastMillis, millis, endedMillis, lastOpening);
     }
 
     public Standing endedThrough(long millis) {
-        return new Standing(runs, lastMillis, lapsedMillis, Math.max(endedMillis, millis), lastOpening, columns);
+        return new Standing(runs, lastMillis, lapsedMillis, Math.max(endedMillis, millis), lastOpening);
     }
 
-    /**
-     * With what stood at an earlier version. No time is taken back.
-     *
-     * @param earlier has an id for each of its cells, which are now the first
-     */
+    /** With what stood at an earlier version. No time is taken back. */
     public Standing restored(Standing earlier) {
-        List<Long> next = Stream.concat(
-                        earlier.columns.stream(), columns.stream().skip(earlier.columns.size()))
-                .toList();
-        return new Standing(earlier.runs, lastMillis, lapsedMillis, earlier.endedMillis, lastOpening, trimmed(next));
-    }
-
-    /** As {@link #restored} takes it, with a copy of its runs. */
-    public Standing copied(List<Run> copy, int cellCount) {
-        return new Standing(copy, lastMillis, lapsedMillis, endedMillis, lastOpening, columnIds(cellCount));
+        return new Standing(earlier.runs, lastMillis, lapsedMillis, earlier.endedMillis, lastOpening);
     }
 
     public Standing and(List<Run> newer) {
@@ -99,12 +73,7 @@ public record Standing(
     }
 
     public Standing with(List<Run> others) {
-        return new Standing(others, lastMillis, lapsedMillis, endedMillis, lastOpening, columns);
-    }
-
-    /** After a drop. */
-    Standing emptied() {
-        return new Standing(List.of(), lastMillis, lapsedMillis, endedMillis, lastOpening, List.of());
+        return new Standing(others, lastMillis, lapsedMillis, endedMillis, lastOpening);
     }
 
     Standing map(UnaryOperator<FileRef> move) {
@@ -116,20 +85,10 @@ public record Standing(
                 .number(lastMillis)
                 .number(lapsedMillis)
                 .number(endedMillis)
-                .number(lastOpening)
-                .list(columns, (id, to) -> to.number(id));
+                .number(lastOpening);
     }
 
     static Standing decode(Decoder in) {
-        return new Standing(
-                in.list(Run::decode), in.number(), in.number(), in.number(), in.number(), in.list(Decoder::number));
-    }
-
-    private long columnId(int cell) {
-        return cell < columns.size() ? columns.get(cell) : 0;
-    }
-
-    private static List<Long> trimmed(List<Long> ids) {
-        return ids.reversed().stream().dropWhile(id -> id == 0).toList().reversed();
+        return new Standing(in.list(Run::decode), in.number(), in.number(), in.number(), in.number());
     }
 }

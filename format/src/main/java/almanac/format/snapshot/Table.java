@@ -2,7 +2,9 @@ package almanac.format.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.format.cells.Columns;
 import almanac.format.cells.KeyHash;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Layer;
@@ -32,6 +34,21 @@ public record Table(Snapshot snapshot, Base base) {
         return requireNonNull(base.schema());
     }
 
+    /** Only for a table that exists. */
+    public Columns columns() {
+        return requireNonNull(base.columns());
+    }
+
+    /** Those of an earlier version, with the ids that they have in this one. */
+    public Columns columnsOf(Table earlier) {
+        return FormerColumns.identify(lineage().columns(), earlier.version(), earlier.columns());
+    }
+
+    /** Only for a table that exists. */
+    public Projection projection() {
+        return columns().projection();
+    }
+
     /**
      * Whether its file's {@link FileLayer#rows} can be relied on. A merge of an earlier build may have counted erased rows,
      * and left too low a number, even one below 0. Whatever reads the whole file then counts it anew.
@@ -44,9 +61,11 @@ public record Table(Snapshot snapshot, Base base) {
         return base.lineage();
     }
 
-    /** The last version that added columns without a file, or 0. */
-    public long widenedAt() {
-        return lineage().columns().widenedAt();
+    /** Whether it has been made, or its columns have been changed, since an earlier state. */
+    public boolean hasOtherColumnsThan(Table earlier) {
+        return exists() != earlier.exists()
+                || lineage().columns().changedAt()
+                        != earlier.lineage().columns().changedAt();
     }
 
     /** A dropped table keeps its own only for a restore. */

@@ -2,6 +2,7 @@ package almanac.format.view;
 
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.Keys;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Rows;
 import almanac.format.rows.RowSet;
 import java.util.Arrays;
@@ -15,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 public final class PartialLookup {
     private final Probe probe;
     private final RowSet set;
+    private final Projection projection;
     private final int[] places;
     private final Keys missing;
     private final long[] hashes;
 
-    PartialLookup(Probe probe, RowSet set, int[] places, Keys keys, KeyHash hash) {
+    PartialLookup(Probe probe, RowSet set, int[] places, Keys keys, KeyHash hash, Projection projection) {
+        this.projection = projection;
         this.probe = probe;
         this.set = set;
         this.places = places;
@@ -54,6 +57,7 @@ public final class PartialLookup {
             throw new IllegalArgumentException(rows.count() + " rows for " + places.length + " keys");
         }
         probe.takeFileRows(places, rows);
-        return probe.rows();
+        Rows all = probe.rows();
+        return all == null ? null : projection.shown(all);
     }
 }

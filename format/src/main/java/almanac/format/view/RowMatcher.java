@@ -91,7 +91,7 @@ public final class RowMatcher {
         IndexedRows rows = requireNonNull(previous.rows());
         this.hash = previous.hash();
         // Without the cache of rows, which is for lookups.
-        this.previous = new TableView(0, previous::schema, hash, previous.layers(), rows);
+        this.previous = new TableView(0, previous::schema, previous.projection(), hash, previous.layers(), rows);
         this.repeatsKeys = rows.repeatsKeys();
         this.part = part;
         this.codec = Codecs.fromBytes(part.codec());

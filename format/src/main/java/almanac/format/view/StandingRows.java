@@ -11,6 +11,8 @@ import almanac.format.rows.RowFile;
 import almanac.format.rows.RowPacker;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the rows that a row file has once its table's differences are applied. A changed row keeps its place, so that a later
@@ -20,8 +22,12 @@ public final class StandingRows {
     private final List<OpenLayer> differences;
     private final KeyHash hash;
     private final RowPacker packer;
+    private final @Nullable UnaryOperator<byte[]> change;
 
-    public StandingRows(List<OpenLayer> differences, KeyHash hash, Packing packing) {
+    /** @param change gives all rows as many cells, unless they have */
+    public StandingRows(
+            List<OpenLayer> differences, KeyHash hash, Packing packing, @Nullable UnaryOperator<byte[]> change) {
+        this.change = change;
         this.differences = differences;
         this.hash = hash;
         this.packer = packing.packer();
@@ -52,10 +58,11 @@ public final class StandingRows {
             if (!isWanted.test(row)) {
                 continue;
             }
-            if (difference == null) {
+            if (difference == null && change == null) {
                 packer.addAll(new Records(batch.bytes(), batch.starts()[index], batch.starts()[index + 1]));
-            } else if (!difference.kind().deletes() && isFirst.test(row)) {
-                packer.add(batch.key(index), difference.bytes());
+            } else if (difference == null || (!difference.kind().deletes() && isFirst.test(row))) {
+                byte[] cells = difference == null ? batch.at(index).value() : difference.bytes();
+                packer.add(batch.key(index), change == null ? cells : change.apply(cells));
             }
         }
         return batch.count();

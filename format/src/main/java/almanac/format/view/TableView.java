@@ -6,6 +6,7 @@ import almanac.format.bytes.CorruptFileException;
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.KeyKind;
 import almanac.format.cells.Keys;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Rows;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.KeyedFile;
@@ -29,6 +30,7 @@ public final class TableView {
 
     private final long version;
     private final Supplier<Schema> schema;
+    private final Projection projection;
     private final KeyHash hash;
     private final OpenLayer[] runs;
     private final @Nullable OpenLayer base;
@@ -42,20 +44,26 @@ public final class TableView {
 
     private final int filteredRuns;
 
-    /** The layers come newest first, and the row files, if there are any, lie beneath them. */
+    /** Of rows that are stored as they are shown. The layers come newest first, and the row files, if there are any, lie beneath them. */
     public TableView(long version, Schema schema, KeyHash hash, List<OpenLayer> layers, @Nullable IndexedRows rows) {
-        this(version, () -> schema, hash, layers, rows);
+        this(version, () -> schema, Projection.NONE, hash, layers, rows);
     }
 
     /** For columns that may have to be read again. */
     public TableView(
-            long version, Supplier<Schema> schema, KeyHash hash, List<OpenLayer> layers, @Nullable IndexedRows rows) {
+            long version,
+            Supplier<Schema> schema,
+            Projection projection,
+            KeyHash hash,
+            List<OpenLayer> layers,
+            @Nullable IndexedRows rows) {
         baseReads = null;
         ranges = null;
         editFilter = null;
         filteredRuns = 0;
         this.version = version;
         this.schema = schema;
+        this.projection = projection;
         this.hash = hash;
         this.rows = rows;
         base = !layers.isEmpty() && layers.getLast().kind() == Layer.Kind.BASE ? layers.getLast() : null;
@@ -79,6 +87,7 @@ public final class TableView {
         this.filteredRuns = filteredRuns;
         version = same.version;
         schema = same.schema;
+        projection = same.projection;
         hash = same.hash;
         runs = same.runs;
         base = same.base;
@@ -92,6 +101,11 @@ public final class TableView {
 
     public Schema schema() {
         return schema.get();
+    }
+
+    /** {@link #find} and {@link #begin} apply it. All other reads give rows as they are stored. */
+    public Projection projection() {
+        return projection;
     }
 
     /** Whether a read may have to wait for the disk. */
@@ -119,7 +133,7 @@ public final class TableView {
     /** The same without so many of its newest layers. */
     public TableView below(int layers) {
         List<OpenLayer> all = layers();
-        TableView lower = new TableView(version, schema, hash, all.subList(layers, all.size()), rows);
+        TableView lower = new TableView(version, schema, projection, hash, all.subList(layers, all.size()), rows);
         return baseReads == null ? lower : lower.through(baseReads);
     }
 
@@ -199,15 +213,15 @@ public final class TableView {
         return new TableView(this, ranges, reads, editFilter, filteredRuns);
     }
 
-    /** As {@link #lookup}, for keys as users write them. */
+    /** As {@link #lookup}, for keys as users write them, and with rows as the table shows them. */
     public @Nullable Rows find(Keys keys, int maxBytes) {
         KeyKind kind = schema().kind();
-        if (kind == null) {
-            return lookup(keys, maxBytes);
-        }
-        return kind.match() == KeyKind.Match.CIDR
-                ? new RangeLookup(this, keys).run(maxBytes)
-                : lookup(kind.stored(keys), maxBytes);
+        Rows found = kind == null
+                ? lookup(keys, maxBytes)
+                : kind.match() == KeyKind.Match.CIDR
+                        ? new RangeLookup(this, keys).run(maxBytes)
+                        : lookup(kind.stored(keys), maxBytes);
+        return found == null ? null : projection.shown(found);
     }
 
     /** Those in which it can answer for any key. */
@@ -223,17 +237,21 @@ public final class TableView {
     /** Begins a {@link #find} in a view that isn't whole. A table of ranges always is. */
     public PartialLookup begin(Keys keys, int maxBytes) {
         KeyKind kind = schema().kind();
-        return beginStored(kind == null ? keys : kind.stored(keys), maxBytes);
+        return begin(kind == null ? keys : kind.stored(keys), maxBytes, projection);
     }
 
     /** The same for a {@link #lookup}. */
     public PartialLookup beginStored(Keys keys, int maxBytes) {
+        return begin(keys, maxBytes, Projection.NONE);
+    }
+
+    private PartialLookup begin(Keys keys, int maxBytes, Projection shown) {
         IndexedRows held = requireNonNull(rows);
         Probe probe = new Probe(keys, hash, maxBytes, rows == null ? 0 : rows.usualRowBytes());
         probe.runs(runs, editFilter, filteredRuns);
         int[] missing = probe.keepOnly(held.stripes());
         findInBase(probe, keys, maxBytes);
-        return new PartialLookup(probe, held.set(), missing, keys, hash);
+        return new PartialLookup(probe, held.set(), missing, keys, hash, shown);
     }
 
     /** Finds the rows of stored keys, or returns null if they hold more than {@code maxBytes}. */
@@ -250,7 +268,8 @@ public final class TableView {
             Rows found = baseReads.find(
                     keys.at(places),
                     maxBytes,
-                    some -> new TableView(version, schema, hash, base == null ? List.of() : List.of(base), rows)
+                    some -> new TableView(
+                                    version, schema, projection, hash, base == null ? List.of() : List.of(base), rows)
                             .lookup(some, maxBytes));
             if (found == null) {
                 probe.giveUp();

@@ -125,7 +125,7 @@ class RowSetTest {
     void rowsThatAreWrittenAnewKeepTheirOrder(@ForAll long seed) {
         Loaded loaded = new Loaded(chunks(3000, 1500, row -> List.of("k" + row, "v".repeat(row % 9))), seed, 0);
 
-        FileRef folded = RowFile.seal(List.of(new StandingRows(List.of(), loaded.hash, new Packing(loaded.hash))
+        FileRef folded = RowFile.seal(List.of(new StandingRows(List.of(), loaded.hash, new Packing(loaded.hash), null)
                 .of(loaded.rows.all().framesOf(0), 0, _ -> true, _ -> true)));
 
         assertThat(AnyRows.byWindows(folded, folded.inlineBytes(), 0))

@@ -3,6 +3,7 @@ package almanac.format.rule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.format.bytes.Encoder;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Row;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
@@ -60,7 +61,8 @@ class PurgedNotesTest {
     private static RebaseRule meet(Entry entry, Value notes, String old, String fresh) {
         Terms terms = new Terms(3, Earlier.STAND, OnClash.EDIT, 100, 0, 1);
         Presumptions after = Presumptions.NONE.agreeingThrough(3, terms);
-        RebaseRule rule = new RebaseRule(SCHEMA, SCHEMA, terms, Presumptions.NONE, after);
+        RebaseRule rule =
+                new RebaseRule(Columns.of(SCHEMA), Columns.of(SCHEMA), false, terms, Presumptions.NONE, after);
         rule.meet(
                 ValueAt.of(entry.encode()),
                 ValueAt.of(notes),

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.format.bytes.Decoder;
 import almanac.format.cells.Cells;
+import almanac.format.cells.Columns;
+import almanac.format.cells.Projection;
 import almanac.format.cells.Row;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
@@ -67,7 +69,7 @@ class RebaseRuleTest {
         Fate upload(Row fresh, Presumptions next) {
             Terms terms = terms();
             version++;
-            RebaseRule rule = new RebaseRule(SCHEMA, SCHEMA, terms, presumed, next);
+            RebaseRule rule = new RebaseRule(Columns.of(SCHEMA), Columns.of(SCHEMA), false, terms, presumed, next);
             rule.meet(
                     ValueAt.of(entry.encode()),
                     ValueAt.of(notes),
@@ -84,7 +86,7 @@ class RebaseRuleTest {
         }
 
         boolean showsClash() {
-            return Notes.showClash(notes, presumed, entry, file);
+            return Notes.showClash(notes, presumed, entry, file, Projection.NONE);
         }
     }
 
@@ -274,7 +276,8 @@ class RebaseRuleTest {
 
     /** Where neither file has the key. */
     private static RebaseRule met(Schema from, Schema to, Terms terms, Entry entry, Value restored) {
-        RebaseRule rule = new RebaseRule(from, to, terms, Presumptions.NONE, Presumptions.NONE);
+        RebaseRule rule =
+                new RebaseRule(Columns.of(from), Columns.of(to), false, terms, Presumptions.NONE, Presumptions.NONE);
         rule.meet(
                 ValueAt.of(entry.encode()),
                 ValueAt.of(null),

@@ -3,6 +3,7 @@ package almanac.format.rule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.format.cells.Columns;
 import almanac.format.cells.Row;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
@@ -126,9 +127,8 @@ class ReplayTest {
 
     private Replay.OfKey replayed() {
         Entry patched = Entry.clear(0, 2).patch(2, Map.of(0, "9".getBytes(UTF_8)));
-        Replay.OfKey replay = new Replay(
-                        new Schema(List.of("id", "price", "note"), 0), Presumptions.NONE, terms(UNDONE), new int[] {0, 1
-                        })
+        Columns columns = Columns.of(new Schema(List.of("id", "price", "note"), 0));
+        Replay.OfKey replay = new Replay(columns, Presumptions.NONE, terms(UNDONE), columns)
                 .begin(new Replay.State(patched.encode(), null, Row.of(List.of("12", ""))), trace, Entry.clear(0, 2));
         while (replay.awaited() != null) {
             replay.take(stored(pieces.get(replay.awaited().version()), version));

@@ -3,9 +3,9 @@ package almanac.format.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.format.bytes.Address;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
-import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.FileSet;
@@ -19,7 +19,7 @@ class BaseTest {
     private static final Schema SCHEMA = new Schema(List.of("k"), 0);
     private static final FileSet FILES =
             new FileSet(List.of(new FileRef(new Address.Stored(Address.Kind.BASE, 7, 0), 100, 0, 1, 0)));
-    private static final Base.Live DATA = Base.Live.of(SCHEMA, FileLayer.keyed(FILES, true));
+    private static final Base.Live DATA = Base.Live.of(Columns.of(SCHEMA), FileLayer.keyed(FILES, true));
 
     @Test
     void onlyUploadsPushAnUploadOutOfTheHistory() {
@@ -39,7 +39,7 @@ class BaseTest {
     @Test
     void earlierFilesAreToldFromRewrittenOnesAndCountUntilTheyExpire() {
         Base.Live other = Base.Live.of(
-                SCHEMA,
+                Columns.of(SCHEMA),
                 FileLayer.keyed(
                         new FileSet(List.of(new FileRef(new Address.Stored(Address.Kind.BASE, 8, 0), 30, 0, 1, 0))),
                         true));
@@ -61,7 +61,16 @@ class BaseTest {
         Kept kept = Kept.of(new Table(Snapshot.none(1).numbered(1), first), 20);
         Lineage lineage = first.lineage()
                 .replaced(new Tenure(2, 77, 20, 1000, false, 0, 1))
-                .with(ColumnHistory.of(new ColumnHistory.Step(2, List.of(new Rename("a", "b")))))
+                .with(ColumnHistory.NONE
+                        .and(new ColumnHistory.Step(
+                                2,
+                                ColumnHistory.Cause.FILE,
+                                77,
+                                3,
+                                List.of(
+                                        new ColumnHistory.Change(-5, "a", "b"),
+                                        new ColumnHistory.Change(9, null, "c"))))
+                        .with(List.of(new ColumnHistory.RestingRule(-6, "rule"))))
                 .merged(3, List.of(traces.toRun()))
                 .keeping(List.of(kept));
         UnaryOperator<FileRef> place = file -> file.at(new Address.Packed(5, 6, 7));

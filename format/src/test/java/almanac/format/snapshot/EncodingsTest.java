@@ -10,7 +10,7 @@ import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.Cells;
-import almanac.format.cells.Rename;
+import almanac.format.cells.Columns;
 import almanac.format.cells.Row;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
@@ -113,12 +113,12 @@ class EncodingsTest {
         Schema schema = new Schema(List.of("a", "id"), 1);
         Base base = Base.NONE
                 .create(1, schema)
-                .replace(2, number, Base.Live.of(schema, FileLayer.keyed(run.inserts(), false)), 1)
+                .replace(2, number, Base.Live.of(Columns.of(schema), FileLayer.keyed(run.inserts(), false)), 1)
                 .replace(
                         3,
                         number,
                         new Base.Live(
-                                schema,
+                                Columns.of(schema).showing(Map.of(Columns.idOf("id"), "sku", number, "b")),
                                 FileLayer.keyed(run.deletes(), true),
                                 List.of(run),
                                 Presumptions.NONE
@@ -126,7 +126,6 @@ class EncodingsTest {
                                                 number,
                                                 new Terms(1, Terms.Earlier.STAND, Terms.OnClash.EDIT, 0, 7, number))
                                         .withClashesThrough(List.of(0L, number)),
-                                List.of(new Rename("b", "a")),
                                 number),
                         1);
         assertThat(Snapshot.decode(Stacks.bytes(snapshot.encode()))).isEqualTo(snapshot);

@@ -10,6 +10,7 @@ import almanac.engine.core.Page;
 import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
 import almanac.engine.history.RowQuery;
+import almanac.format.cells.ColumnChange;
 import almanac.format.keyed.EntryTags;
 import almanac.format.snapshot.Commit;
 import almanac.readers.options.Fields;
@@ -17,6 +18,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -258,8 +260,17 @@ final class HistoryRoutes {
         if (details.restoredVersion() > 0) {
             item.put("restored_version", details.restoredVersion());
         }
-        if (!details.addedColumns().isEmpty()) {
-            item.put("added_columns", details.addedColumns());
+        ColumnChange columns = details.columns();
+        if (!columns.added().isEmpty()) {
+            item.put("added_columns", columns.added());
+        }
+        if (!columns.removed().isEmpty()) {
+            item.put("removed_columns", columns.removed());
+        }
+        if (!columns.renamed().isEmpty()) {
+            Map<String, String> names = new LinkedHashMap<>();
+            columns.renamed().forEach(rename -> names.put(rename.from(), rename.to()));
+            item.put("renamed_columns", names);
         }
     }
 

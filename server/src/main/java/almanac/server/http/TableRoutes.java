@@ -13,6 +13,8 @@ import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Page;
 import almanac.engine.core.TableName;
 import almanac.engine.history.Activity;
+import almanac.format.cells.ColumnChange;
+import almanac.format.cells.Rename;
 import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Layer;
 import almanac.format.rule.Terms;
@@ -53,7 +55,7 @@ final class TableRoutes {
                 Route.of(HttpMethod.DELETE, Route.TABLE, Route.Guard.WRITE, this::drop)
                         .taking(Route.ABANDON_HISTORY),
                 Route.of(HttpMethod.PUT, Route.TABLE + "/sync-note", Route.Guard.EDIT, this::noteSync),
-                Route.of(HttpMethod.POST, Route.TABLE + "/columns", Route.Guard.WRITE, this::addColumns)
+                Route.of(HttpMethod.POST, Route.TABLE + "/columns", Route.Guard.WRITE, this::changeColumns)
                         .atBuilder(),
                 Route.of(HttpMethod.POST, Route.TABLE + "/purge", Route.Guard.WRITE, this::purge)
                         .atBuilder(),
@@ -196,13 +198,30 @@ final class TableRoutes {
         });
     }
 
-    private CompletableFuture<Reply> addColumns(Exchange exchange) {
+    private CompletableFuture<Reply> changeColumns(Exchange exchange) {
         TableName table = exchange.table();
-        return exchange.withFields(List.of("add"), body -> {
-            List<String> names = body.texts("add");
-            return exchange.commit(
-                    () -> requireNonNull(engine.builder()).uploads().addColumns(table, exchange.caller(), names));
+        return exchange.withFields(List.of("add", "remove", "rename"), body -> {
+            ColumnChange change = new ColumnChange(
+                    body.get("add") == null ? List.of() : body.texts("add"),
+                    body.get("remove") == null ? List.of() : body.texts("remove"),
+                    renames(body.get("rename")));
+            return exchange.run(
+                    () -> requireNonNull(engine.builder()).uploads().changeColumns(table, exchange.caller(), change),
+                    result -> Reply.json(fields("version", result.version(), "upload", Ids.text(result.upload()))));
         });
+    }
+
+    private static List<Rename> renames(@Nullable Object json) {
+        if (json != null
+                && !(json instanceof Map<?, ?> names && names.values().stream().allMatch(String.class::isInstance))) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "rename must be an object that gives each column its new name, such as {\"old\": \"new\"}.");
+        }
+        return json == null
+                ? List.of()
+                : Fields.row(json).entrySet().stream()
+                        .map(name -> new Rename(name.getKey(), name.getValue()))
+                        .toList();
     }
 
     private CompletableFuture<Reply> purge(Exchange exchange) {

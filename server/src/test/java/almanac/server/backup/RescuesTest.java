@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.format.bytes.Address;
 import almanac.format.bytes.Encoder;
+import almanac.format.cells.Columns;
 import almanac.format.cells.KeyKind;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
@@ -107,7 +108,7 @@ class RescuesTest {
     private Copy point(Copy copy) throws IOException {
         int revision = points.size() + 1;
         Base.Live content = Base.Live.of(
-                Schema.of(List.of("k"), List.of("k"), KeyKind.Match.EXACT),
+                Columns.of(Schema.of(List.of("k"), List.of("k"), KeyKind.Match.EXACT)),
                 FileLayer.keyed(new FileSet(List.of(copy.file())), true));
         FileRef base = Base.NONE.replace(1, revision, content, 0).encode();
         Snapshot snapshot = Snapshot.none(0).move(base, same -> same, same -> same);

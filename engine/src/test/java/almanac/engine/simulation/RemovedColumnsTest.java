@@ -1,0 +1,195 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.ColumnChangesTest.change;
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.catalog.Erasure;
+import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
+import almanac.engine.history.History;
+import almanac.engine.protocol.UploadResult;
+import almanac.format.cells.ColumnChange;
+import almanac.format.cells.Rename;
+import almanac.format.snapshot.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Columns that are removed without a file. Each case is played on a keyed file and on row files. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class RemovedColumnsTest {
+    private static final int ROWS = 300;
+    private static final String SECRET = "secret";
+    private static final String WIDE = "x".repeat(20);
+    private static final ColumnChange REMOVAL = new ColumnChange(List.of(), List.of("pin"), List.of());
+
+    @Parameter
+    boolean hasRowFiles;
+
+    @Test
+    void changeWritesNoDataFileAndTheCopiesFetchNone() {
+        play(scene -> {
+            scene.outside.sleep(5000);
+            Table before = latest(scene);
+            List<String> sent = new ArrayList<>();
+            scene.network.holdRequests(message -> !sent.add(message.from() + " " + message.what()));
+
+            long version = change(scene, new ColumnChange(List.of("c"), List.of("pin"), List.of(new Rename("a", "b"))))
+                    .version();
+            scene.outside.sleep(5000);
+
+            assertThat(sent).isNotEmpty().noneMatch(what -> what.matches("(.* base/|serve.* run/|.* Index-rows).*"));
+            assertThat(latest(scene).base().file().bytes())
+                    .isEqualTo(before.base().file().bytes());
+            assertThat(scene.cluster.with(Role.SERVE))
+                    .map(machine -> Scene.copy(machine, "k5"))
+                    .filteredOn(answer -> answer != null)
+                    .isNotEmpty()
+                    .allMatch(answer -> answer.version() == version
+                            && answer.schema().columns().equals(List.of("id", "b", "c")));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void undoBringsBackCellsAndEditsAfterOtherWritesAndACrash(boolean crashes) {
+        play(scene -> {
+            UploadResult removal = change(scene, REMOVAL);
+            assertThat(scene.rows()).hasSize(ROWS + 1).noneMatch(row -> row.contains(SECRET));
+            scene.put("k0", "a=again");
+            scene.put("k4", "a=put");
+            scene.patch("k1", "a=patched");
+            scene.replace("mode=merge", "id,a", "k2,again", "k5,merged", "new,merged");
+            scene.delete("k6");
+            scene.put("k6", "a=new");
+            if (crashes) {
+                scene.cluster.machines.forEach(Machine::crash);
+                scene.cluster.machines.forEach(Machine::start);
+                scene.outside.sleep(5000);
+            }
+
+            scene.undo(removal);
+
+            assertThat(scene.rows())
+                    .contains(
+                            "k0,secret put,again",
+                            "k1,secret patched,patched",
+                            "k2,secret merged,again",
+                            "k3,secret," + WIDE,
+                            "k4,secret,put",
+                            "k5,secret,merged",
+                            "k6,secret,new",
+                            "new,,merged",
+                            "own,secret own,put");
+            assertRefused(ErrorCode.CONFLICT, () -> scene.undo(removal));
+        });
+    }
+
+    @Test
+    void columnThatIsAddedUnderItsNameIsEmptyAndStaysBesideItAfterAnUndo() {
+        play(scene -> {
+            UploadResult removal = change(scene, REMOVAL);
+            ColumnChangesTest.add(scene, "pin");
+            assertThat(scene.rows()).noneMatch(row -> row.contains(SECRET));
+            scene.patch("k3", "pin=other");
+
+            assertThat(scene.undone(removal).schema().columns()).containsExactly("id", "pin", "a", "pin (added since)");
+            assertThat(scene.rows()).contains("k3,secret," + WIDE + ",other");
+        });
+    }
+
+    @Test
+    void restoreBringsItBackAfterAFileThatEndsTheUndo() {
+        play(scene -> {
+            List<String> rows = scene.rows();
+            UploadResult removal = change(scene, REMOVAL);
+            scene.replace("", file("id,a", "new"));
+
+            assertRefused(ErrorCode.CONFLICT, () -> scene.undo(removal));
+            scene.restore(removal.version() - 1);
+
+            assertThat(scene.rows()).isEqualTo(rows);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "mode=merge", "allow_schema_change=true"})
+    void uploadThatWasOpenDoesNotBringItBack(String query) {
+        play(scene -> {
+            Scene.OpenUpload late = scene.open(query, file("id,pin,a", SECRET + ",late"));
+            change(scene, REMOVAL);
+
+            assertThat(late.finish().schema().columns()).containsExactly("id", "a");
+            assertThat(scene.rows()).contains("k3,late" + WIDE).noneMatch(row -> row.contains(SECRET));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgeErasesItsCellsAndEdits(boolean afterAReplace) {
+        play(scene -> {
+            // A row file is packed, so its bytes don't show in the store. Its name does.
+            List<String> files = scene.cluster.objects.names("base/");
+            UploadResult removal = change(scene, REMOVAL);
+            if (afterAReplace) {
+                scene.replace("", file("id,a", "new"));
+            }
+            List<String> rows = scene.rows();
+
+            scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+            scene.cluster.within(
+                    600_000,
+                    "the erasure is done",
+                    () -> scene.cluster
+                            .pointers
+                            .get(Erasure.FAMILY, TABLE.toString())
+                            .isDone());
+
+            assertThat(scene.cluster.objects.names(""))
+                    .noneMatch(files::contains)
+                    .noneMatch(name -> new String(scene.cluster.objects.saved(name), ISO_8859_1).contains(SECRET));
+            assertThat(scene.rows()).isEqualTo(rows);
+            assertRefused(ErrorCode.VERSION_EXPIRED, () -> scene.restore(removal.version() - 1));
+            assertRefused(afterAReplace ? ErrorCode.CONFLICT : ErrorCode.VERSION_EXPIRED, () -> scene.undo(removal));
+        });
+    }
+
+    private void play(Consumer<Scene> script) {
+        Consumer<Scene> whole = scene -> {
+            scene.auditor.stop();
+            scene.replace("", file("id,pin,a", SECRET + ","));
+            scene.put("k0", "pin=secret put", "a=put");
+            scene.put("own", "pin=secret own", "a=put");
+            scene.patch("k1", "pin=secret patched");
+            scene.replace("mode=merge", "id,pin,a", "k2,secret merged,merged");
+            script.accept(scene);
+        };
+        if (hasRowFiles) {
+            Scene.aged(whole);
+        } else {
+            Scene.small(whole);
+        }
+    }
+
+    private static Table latest(Scene scene) {
+        return scene.call(engine -> new History(engine.node()).latest(TABLE));
+    }
+
+    private static String[] file(String header, String cells) {
+        return Stream.concat(
+                        Stream.of(header), IntStream.range(0, ROWS).mapToObj(row -> "k" + row + "," + cells + WIDE))
+                .toArray(String[]::new);
+    }
+}
