@@ -11,7 +11,7 @@ that very file to wait, to read it, and to make it live at once. A review may wa
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Where a review stops | In the one commit step, just before the swap | A workflow of its own: a seventh way in, with its own guards |
+| Where a review stops | In [the one commit step](one-way-to-upload.md), just before the swap | A workflow of its own: a seventh way in, with its own guards |
 | What outlasts a crash | The upload's record and its parts. A file that came in one request is saved as one part. The built file is a cache on the builder | Storing the built file and its rebased edits: a new stored form that the cleaner, purges, folds and changes of columns would all have to know |
 | What an approval is | An accepted commit, which the resumer sees to its end | A swap by the node that got the request: a second copy of the commit's checks |
 | The edits that came meanwhile | The approval meets all edits anew | Keeping the rebase current in the background. An edit that agrees with the file settles some time after the commit, so the stored result would carry a wrong time. Shifting those times later would have changed the rule |

@@ -8,11 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -154,26 +149,15 @@ final class CutFile {
         }
     }
 
-    private UploadResult commit(Upload upload, List<Csv> parts) throws InterruptedException {
+    private UploadResult commit(Upload upload, List<Csv> parts) throws IOException, InterruptedException {
         Optional<UploadResult> unsent = merges ? Optional.empty() : upload.commitIfSame(parts.iterator());
         if (unsent.isPresent()) {
             return unsent.get();
         }
-        ExecutorService threads = Executors.newFixedThreadPool(upload.plainPartsAtOnce());
-        try {
-            CompletionService<JsonTree> saved = new ExecutorCompletionService<>(threads);
-            for (int index = 0; index < parts.size(); index++) {
-                int number = index + 1;
-                saved.submit(() -> upload.putPart(number, parts.get(number - 1)));
-            }
-            for (int index = 0; index < parts.size(); index++) {
-                saved.take().get();
-            }
-        } catch (ExecutionException failed) {
-            throw failed.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(failed);
-        } finally {
-            threads.shutdownNow();
-        }
+        upload.uploader()
+                .ofOneFile()
+                .atOnce(upload.plainPartsAtOnce())
+                .send(parts.stream().<Uploader.Part>map(part -> () -> part).toList());
         return upload.commit(parts.size());
     }
 }

@@ -78,6 +78,11 @@ public final class Upload {
         return send(number, part.mayEndUnnoticed() ? guarded(part) : part, options);
     }
 
+    /** Sends many parts, and can resume an earlier run. */
+    public Uploader uploader() {
+        return new Uploader(this);
+    }
+
     private Csv guarded(Csv stream) {
         UploadStatus status = status();
         boolean isCounted = !status.trustsItsParts() && status.state().equals("open");

@@ -1,5 +1,7 @@
 package almanac.sync;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.client.AlmanacClientException;
 import almanac.client.Csv;
 import almanac.client.RefusedException;
@@ -7,15 +9,15 @@ import almanac.client.Table;
 import almanac.client.Upload;
 import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
+import almanac.client.Uploader;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a source's files as one upload, which commits only if all were read whole and the source is still the same. */
@@ -30,7 +32,7 @@ final class Delivery {
     private final @Nullable UploadOptions refusingDuplicates;
     private final UploadOptions given;
     private final Note note;
-    private final Map<RefusedException, Integer> refusedParts = new ConcurrentHashMap<>();
+    private final Map<RefusedException, Integer> refusedParts = new HashMap<>();
     private UploadOptions begun;
 
     /** The table's version when this pass saw the source. */
@@ -142,36 +144,45 @@ final class Delivery {
             }
         }
         Upload upload = merges ? table.openMerge(options) : table.openUpload(options);
+        Uploader uploader = upload.uploader().atOnce(PARTS_AT_ONCE).firstAlone();
         try {
-            // The first part settles the header for the others.
-            put(upload, pieces, 1);
-            var _ = IntStream.rangeClosed(2, pieces.size())
-                    .boxed()
-                    .gather(Gatherers.mapConcurrent(PARTS_AT_ONCE, number -> put(upload, pieces, number)))
-                    .toList();
+            uploader.send(pieces.stream().map(Fetched::new).toList());
             found.unchanged().run();
         } catch (IOException | RuntimeException failure) {
+            if (failure instanceof RefusedException refused) {
+                refusedParts.put(refused, uploader.failedPart());
+            }
             abort(upload);
             if (failure instanceof UncheckedIOException unchecked) {
                 throw unchecked.getCause();
             }
             throw failure;
+        } catch (InterruptedException _) {
+            abort(upload);
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the pass was interrupted");
         }
         return upload.commit(pieces.size());
     }
 
-    private int put(Upload upload, List<Origin.Piece> pieces, int number) {
-        Origin.Piece piece = pieces.get(number - 1);
-        try {
-            Path file = piece.fetch();
-            upload.putPart(number, labels.of(file, piece.name()));
-            Files.delete(file);
-            return number;
-        } catch (RefusedException refused) {
-            refusedParts.put(refused, number);
-            throw refused;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    /** It is on this disk only while it is sent. */
+    private final class Fetched implements Uploader.Part {
+        private final Origin.Piece piece;
+        private @Nullable Path file;
+
+        Fetched(Origin.Piece piece) {
+            this.piece = piece;
+        }
+
+        @Override
+        public Csv open() throws IOException {
+            file = piece.fetch();
+            return labels.of(file, piece.name());
+        }
+
+        @Override
+        public void saved(boolean wasSent) throws IOException {
+            Files.delete(requireNonNull(file));
         }
     }
 

@@ -17,7 +17,6 @@ import almanac.client.UploadStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
@@ -341,7 +340,7 @@ final class Delivery {
         UploadStatus status = upload.status();
         try {
             if (isOpen(status)) {
-                commit(files, upload, Set.copyOf(status.parts()));
+                commit(files, upload, status.parts());
             }
         } catch (Failure | RefusedException | IOException thrown) {
             giveUp(upload, Failure.explain(thrown).orElseThrow());
@@ -353,7 +352,7 @@ final class Delivery {
         }
     }
 
-    private void commit(InParts files, Upload upload, Set<Integer> saved) throws IOException, InterruptedException {
+    private void commit(InParts files, Upload upload, List<Integer> saved) throws IOException, InterruptedException {
         if (files.isCutHere() && bookmark.isOfAnotherBuild()) {
             // The rows between its cuts and this build's would be in no part.
             throw new Failure(
@@ -370,7 +369,7 @@ final class Delivery {
         } else if (!saved.isEmpty()) {
             output.remark("Resuming upload " + upload.id() + ", which has " + count(saved.size(), "part") + ".");
         }
-        int parts = files.sendParts(upload, part -> !saved.contains(part));
+        int parts = files.sendParts(upload, saved);
         prepareToCommit(files);
         files.startCommit(upload, parts);
         hasSentAll = true;

@@ -5,8 +5,8 @@ import almanac.client.RefusedException;
 import almanac.client.Upload;
 import almanac.client.UploadResult;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of an upload in parts, which a later run can take up. {@link Delivery} puts them in order. */
@@ -34,7 +34,7 @@ interface InParts {
     Optional<UploadResult> commitIfSame(Upload upload, Step beforeCommit) throws IOException;
 
     /** Sends the parts that the cluster lacks, and returns how many there are in all. */
-    int sendParts(Upload upload, IntPredicate needed) throws IOException, InterruptedException;
+    int sendParts(Upload upload, List<Integer> saved) throws IOException, InterruptedException;
 
     void startCommit(Upload upload, int parts);
 

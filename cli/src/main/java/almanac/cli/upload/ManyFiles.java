@@ -11,20 +11,17 @@ import almanac.client.Table;
 import almanac.client.Upload;
 import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
-import almanac.client.WriteOptions;
+import almanac.client.Uploader;
 import almanac.sync.Export;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -36,7 +33,6 @@ final class ManyFiles implements InParts {
     private final boolean isKeyed;
     private final Progress progress;
     private final Meter meter = new Meter();
-    private final CompletableFuture<@Nullable Void> firstEnded = new CompletableFuture<>();
 
     /** Their streams are closed. */
     private final List<Source> sources = new ArrayList<>();
@@ -109,39 +105,37 @@ final class ManyFiles implements InParts {
     }
 
     @Override
-    public int sendParts(Upload upload, IntPredicate needed) throws IOException, InterruptedException {
+    public int sendParts(Upload upload, List<Integer> saved) throws IOException, InterruptedException {
         double totalBytes = sizes.stream().mapToLong(size -> size).sum();
         progress.show(() -> meter.line(totalBytes));
-        Iterator<Integer> numbers =
-                Stream.iterate(1, number -> number + 1).limit(bodies.size()).iterator();
-        PartSender.send(requireNonNullElse(parallel, upload.partsAtOnce()), () -> {
-            if (!numbers.hasNext()) {
-                return null;
-            }
-            int number = numbers.next();
-            return () -> send(upload, number, isKeyed || needed.test(number));
-        });
+        Uploader uploader = uploaderOf(upload).resuming(saved);
+        try {
+            uploader.send(IntStream.range(0, bodies.size()).mapToObj(this::part).toList());
+        } catch (RefusedException refused) {
+            throw naming(refused, uploader.failedPart());
+        }
         requireUnchanged();
         return bodies.size();
     }
 
     @Override
     public void startCommit(Upload upload, int parts) {
-        upload.startCommit(parts, keyOf(upload, "commit"));
+        uploaderOf(upload).startCommit(parts);
     }
 
     /** Throws unless the upload, which has ended, was of these very files. */
     void requireToBeThoseOf(Upload upload) throws InterruptedException {
         try {
             startCommit(upload, bodies.size());
-            sendParts(upload, _ -> true);
+            sendParts(upload, List.of());
         } catch (RefusedException | IOException thrown) {
             throw Failure.explain(thrown).orElseThrow();
         }
     }
 
-    private WriteOptions keyOf(Upload upload, String step) {
-        return isKeyed ? WriteOptions.DEFAULT.idempotencyKey(upload.id() + "-" + step) : WriteOptions.DEFAULT;
+    private Uploader uploaderOf(Upload upload) {
+        Uploader uploader = upload.uploader().atOnce(requireNonNullElse(parallel, upload.partsAtOnce()));
+        return isKeyed ? uploader.keyed() : uploader;
     }
 
     @Override
@@ -155,41 +149,19 @@ final class ManyFiles implements InParts {
         }
     }
 
-    private void send(Upload upload, int number, boolean needed) {
-        try {
-            if (needed) {
-                put(upload, number);
-            } else {
-                meter.skip(sizes.get(number - 1));
+    private Uploader.Part part(int index) {
+        return new Uploader.Part() {
+            @Override
+            public Csv open() throws IOException {
+                sources.get(index).requireUnchanged();
+                return bodies.get(index);
             }
-        } catch (RefusedException refused) {
-            throw naming(refused, number);
-        } catch (IOException changed) {
-            throw Failure.explain(changed).orElseThrow();
-        } finally {
-            if (number == 1) {
-                firstEnded.complete(null);
-            }
-        }
-    }
 
-    /** The first file gives a new table its key. One that was refused before that was known is sent again. */
-    private void put(Upload upload, int number) throws IOException {
-        if (isKeyed && number > 1) {
-            // That refusal would stay the outcome of its key.
-            firstEnded.join();
-        }
-        sources.get(number - 1).requireUnchanged();
-        try {
-            upload.putPart(number, bodies.get(number - 1), keyOf(upload, "part-" + number));
-        } catch (RefusedException refused) {
-            if (isKeyed || !Failure.errorOf(refused).has("needs_part")) {
-                throw refused;
+            @Override
+            public void saved(boolean wasSent) {
+                meter.skip(wasSent ? 0 : sizes.get(index));
             }
-            firstEnded.join();
-            sources.get(number - 1).requireUnchanged();
-            upload.putPart(number, bodies.get(number - 1));
-        }
+        };
     }
 
     /** Puts the files' names in place of the parts' numbers. */

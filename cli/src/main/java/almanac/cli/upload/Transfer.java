@@ -9,6 +9,7 @@ import almanac.client.Table;
 import almanac.client.Upload;
 import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
+import almanac.client.Uploader;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.FileFormat;
 import almanac.engine.core.Problem;
@@ -26,7 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -222,7 +222,7 @@ final class Transfer implements InParts {
 
     /** Sends the parts that are needed, and returns how many there are in all. */
     @Override
-    public int sendParts(Upload upload, IntPredicate needed) throws IOException, InterruptedException {
+    public int sendParts(Upload upload, List<Integer> saved) throws IOException, InterruptedException {
         double sizeBytes = source.sizeBytes();
         try (Splitter splitter = split(source)) {
             LineMap lines = splitter.lineMap();
@@ -230,11 +230,15 @@ final class Transfer implements InParts {
             progress.show(() -> meter.line(sizeBytes * splitter.expansion()));
             try {
                 boolean isFile = source.stamp().isPresent();
-                return PartSender.send(pace.atOnce(upload, !(isFile && splitter.isVerbatim())), () -> {
+                Uploader uploader = upload.uploader()
+                        .ofOneFile()
+                        .atOnce(pace.atOnce(upload, !(isFile && splitter.isVerbatim())))
+                        .resuming(saved);
+                return uploader.send(() -> {
                     Part part = splitter.next(isFile);
                     checkLastLine(splitter);
                     upload.expectBytes(isFile ? (long) (sizeBytes * splitter.expansion()) : 0);
-                    Runnable sending = part == null ? null : sending(upload, part, lines, needed.test(part.number()));
+                    Uploader.Part sending = part == null ? null : sending(part, lines);
                     // A later run skips a saved part, so each must be of the content that was fingerprinted.
                     source.requireUnchanged();
                     return sending;
@@ -269,7 +273,7 @@ final class Transfer implements InParts {
         return lineMap;
     }
 
-    private Runnable sending(Upload upload, Part part, LineMap lines, boolean needed) throws IOException {
+    private Uploader.Part sending(Part part, LineMap lines) throws IOException {
         int number = part.number();
         long rowBytes = part.rowBytes();
         List<Slice> rows = part.rows();
@@ -280,14 +284,18 @@ final class Transfer implements InParts {
                 number,
                 counted != null ? counted::join : () -> Part.countLines(source.path(), part.offset(), rowBytes));
         Csv body = body(part, rowBytes);
-        return () -> {
-            if (needed) {
-                upload.putPart(number, body);
-            } else {
-                meter.skip(rowBytes);
+        return new Uploader.Part() {
+            @Override
+            public Csv open() {
+                return body;
             }
-            if (counted != null) {
-                var _ = counted.thenRun(part.release());
+
+            @Override
+            public void saved(boolean wasSent) {
+                meter.skip(wasSent ? 0 : rowBytes);
+                if (counted != null) {
+                    var _ = counted.thenRun(part.release());
+                }
             }
         };
     }
