@@ -3,6 +3,8 @@
 Names: the first remainder of ops1-5
 State: fixed
 
+The `HEAD` of an edit has since [moved beside its put](../bucket-in-one-call.md).
+
 ## Who found it
 
 A model, by reading, while it fixed [the same for store nodes](empty-store-adopted.md). A model showed it and fixed it.
