@@ -16,7 +16,7 @@ Nothing knew of distance. With two copies 80 ms and 200 Mbit/s away (`remote.py`
 | In a cut of 15 s, lookups of the busy table that failed | 2,211 of 4,486 | 0 of 4,457 | |
 | An edit, from sent until a lookup there saw it: median, p99 | Not comparable, since half were answered at home | 82 and 187 ms | 40 to 120 ms for the feed |
 
-With three zones 10 ms apart (`three.py`), 14% of the lookups left their zone, and now none of 900. A replace sent 330 to 434 MB between zones, and now 157 to 173 MB in four runs of five, where 156 is the least.
+With three zones 10 ms apart (`three.py`), 14% of the lookups left their zone, and now none of 979. A replace sent 330 to 434 MB between zones, and now 157 to 173 MB in four runs of five, where 156 is the least.
 The fifth was the cluster's first, with 206 MB. One serving node read 34 MB from other zones, probably since a bulk read is hedged after 200 ms.
 
 ## One list of holders

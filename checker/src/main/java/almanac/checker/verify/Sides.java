@@ -34,7 +34,8 @@ record Sides(Map<String, String> remote, List<Fault> faults) {
                 .filter(call -> call.request() instanceof Request.Drop || call.request() instanceof Request.Copies)
                 .toList();
         List<Call> answers = calls.stream()
-                .filter(call -> call.request() instanceof Request.Lookup
+                .filter(call -> call.request() instanceof Request.Lookup lookup
+                        && !isOfLibrary(lookup)
                         && call.status() == 200
                         && call.reply().has("copy"))
                 .toList();
@@ -61,6 +62,11 @@ record Sides(Map<String, String> remote, List<Fault> faults) {
                 report.check(Promise.OWN_SIDE, sideOfCopy(answer).equals(side), answer::toString);
             }
         }
+    }
+
+    /** A client library chooses its node itself, and doesn't say which. */
+    private static boolean isOfLibrary(Request.Lookup lookup) {
+        return lookup.route().name().startsWith("CLIENT");
     }
 
     private String sideOfCopy(Call answer) {

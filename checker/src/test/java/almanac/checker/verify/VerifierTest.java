@@ -172,6 +172,17 @@ class VerifierTest extends DoctoredRecord {
     }
 
     @Test
+    void catchesALookupThatLeavesASideWithACopy() {
+        record.add(new Entry.Remote(Map.of("serve-1", "far")));
+        lookupFrom("serve-2", 0, 2, "x");
+        lookup(0, 2, "x");
+        assertThat(broken()).isEmpty();
+
+        lookupFrom("serve-2", 0, 2, "x");
+        assertThat(broken()).containsExactly(Promise.OWN_SIDE);
+    }
+
+    @Test
     void catchesATokenThatIsIgnored() {
         lookup(3, 2, "x");
         assertThat(broken()).containsExactly(Promise.TOKENS);

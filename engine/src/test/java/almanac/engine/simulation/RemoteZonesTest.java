@@ -10,6 +10,8 @@ import static almanac.engine.simulation.ShardLookupsTest.valuesOf;
 import static almanac.engine.simulation.ShardedFileTest.createInShards;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.cluster.Member;
 import almanac.engine.cluster.RemoteZones;
@@ -273,6 +275,25 @@ class RemoteZonesTest {
             scene.outside.sleep(60_000);
 
             assertRefused(ErrorCode.UNAVAILABLE, () -> lookup(scene, holder, 0, keys(0, 1)));
+        });
+    }
+
+    @Test
+    void zoneWhoseNodesAreAllDrainedGivesUpItsCopies() {
+        withTable(8, scene -> {
+            scene.call(engine -> {
+                Catalog catalog = engine.node().catalog();
+                catalog.update(transaction -> scene.network.far.forEach(
+                        id -> transaction.replace(catalog.read(Draining.FAMILY, id), new Draining(0))));
+                return true;
+            });
+
+            scene.cluster.within(
+                    10_000,
+                    "they hold nothing",
+                    () -> sharding(scene).holders().stream().noneMatch(scene.network.far::contains));
+            assertThat(sharding(scene).shards()).allMatch(holders -> holders.size() == 2);
+            scene.settle();
         });
     }
 

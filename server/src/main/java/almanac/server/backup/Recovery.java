@@ -319,10 +319,12 @@ public final class Recovery {
                 .with(placed.edits().isEmpty() ? Deadlines.NONE : Deadlines.UNKNOWN);
     }
 
-    /** Deals the copies out to the new cluster's serving nodes in turn. The balancer levels them later. */
+    /** Deals the copies out to the new cluster's serving nodes at home, in turn. The balancer levels them later, and gives remote zones theirs. */
     private static void placeAnew(RecoveredRecords records, ClusterConfig cluster) {
-        List<String> servers = new ArrayList<>(
-                cluster.with(Role.SERVE).stream().map(NodeConfig::id).toList());
+        List<String> servers = new ArrayList<>(cluster.with(Role.SERVE).stream()
+                .filter(node -> !cluster.remoteZones().has(node.zoneOrNone()))
+                .map(NodeConfig::id)
+                .toList());
         records.replaceAll(Placement.FAMILY, was -> {
             Collections.rotate(servers, 1);
             int shards = was.present().count();

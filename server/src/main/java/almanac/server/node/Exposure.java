@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which tables one loss would leave without a copy.
  *
- * @param lastHolders the nodes that hold a table, or a shard, of which no other node has a ready copy
+ * @param lastHolders the nodes that hold a table, or a shard, of which no other node has a ready copy, or none of the other holders on their side
  * @param tablesOnlyIn for each zone, how many tables have a shard with no ready copy outside it
  */
 record Exposure(Set<String> lastHolders, Map<String, Long> tablesOnlyIn) {
@@ -62,23 +62,25 @@ record Exposure(Set<String> lastHolders, Map<String, Long> tablesOnlyIn) {
                 .map(TableName::parse)
                 .filter(node::hasTable)
                 .forEach(table -> apart.put(table.toString(), node.placement(table)));
-        return node.compute(() -> of(groups, apart, loading, node.members()::zoneOf));
+        return node.compute(() -> of(
+                groups, apart, loading, node.members()::zoneOf, node.members().sides()::of));
     }
 
     static Exposure of(
             List<Placements.Group> groups,
             Map<String, Placement> apart,
             Map<String, Set<String>> loading,
-            UnaryOperator<String> zoneOf) {
+            UnaryOperator<String> zoneOf,
+            UnaryOperator<String> sideOf) {
         Exposure exposure = new Exposure(new HashSet<>(), new HashMap<>());
         Map<Sharding, Long> loaded = new HashMap<>();
         groups.forEach(group -> loaded.merge(group.placement().present(), (long) group.tables(), Long::sum));
         apart.forEach((table, placement) -> {
             loaded.merge(placement.present(), -1L, Long::sum);
-            exposure.count(table, 1, placement.present(), loading, zoneOf);
+            exposure.count(table, 1, placement.present(), loading, zoneOf, sideOf);
         });
         loaded.values().removeIf(tables -> tables <= 0);
-        loaded.forEach((sharding, tables) -> exposure.count("", tables, sharding, loading, zoneOf));
+        loaded.forEach((sharding, tables) -> exposure.count("", tables, sharding, loading, zoneOf, sideOf));
         return exposure;
     }
 
@@ -87,7 +89,8 @@ record Exposure(Set<String> lastHolders, Map<String, Long> tablesOnlyIn) {
             long times,
             Sharding sharding,
             Map<String, Set<String>> loading,
-            UnaryOperator<String> zoneOf) {
+            UnaryOperator<String> zoneOf,
+            UnaryOperator<String> sideOf) {
         Set<String> onlyIn = new HashSet<>();
         for (List<String> holders : sharding.shards()) {
             List<String> answering = holders.stream()
@@ -96,6 +99,13 @@ record Exposure(Set<String> lastHolders, Map<String, Long> tablesOnlyIn) {
             List<String> last = answering.isEmpty() ? holders : answering;
             if (answering.size() < 2) {
                 lastHolders.addAll(last);
+            }
+            for (List<String> ofSide :
+                    holders.stream().collect(Collectors.groupingBy(sideOf)).values()) {
+                List<String> ready = ofSide.stream().filter(answering::contains).toList();
+                if (ready.size() == 1 && ofSide.size() > 1) {
+                    lastHolders.addAll(ready);
+                }
             }
             List<String> zones = last.stream().map(zoneOf).distinct().toList();
             if (zones.size() == 1) {

@@ -30,7 +30,7 @@ final class MarkSightings {
     CompletableFuture<Void> next() {
         CompletableFuture<Void> seen = new CompletableFuture<>();
         awaited.add(seen);
-        seen.whenComplete((_, _) -> awaited.remove(seen));
+        seen.whenComplete((_, _) -> awaited.removeIf(CompletableFuture::isDone));
         CompletableFuture<?>[] own = Stream.generate(this::lookOnce)
                 .limit(awaited.size() > 2 ? 1 : 2)
                 .toArray(CompletableFuture<?>[]::new);

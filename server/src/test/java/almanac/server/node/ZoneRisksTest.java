@@ -47,7 +47,7 @@ class ZoneRisksTest {
                 List.of(new Placements.Group(spread, 10), new Placements.Group(spread.heldBy(List.of("b1", "b2")), 7));
         Map<String, Set<String>> loading = Map.of("a1", Set.of(), "b1", Set.of("acme/new"), "b2", Set.of());
 
-        assertThat(Exposure.of(groups, Map.of("acme/new", spread), loading, ZoneRisksTest::zoneOf))
+        assertThat(Exposure.of(groups, Map.of("acme/new", spread), loading, ZoneRisksTest::zoneOf, _ -> ""))
                 .isEqualTo(new Exposure(Set.of("a1"), Map.of("a", 1L, "b", 7L)));
     }
 
@@ -66,9 +66,28 @@ class ZoneRisksTest {
         Sharding sharding =
                 new Sharding(List.of(List.of("a1", "b1"), List.of("b1", "b2"), List.of("b1", "b2"), List.of("a1")));
         exposure.count(
-                "acme/big", 1, sharding, Map.of("a1", Set.of(), "b1", Set.of(), "b2", Set.of()), ZoneRisksTest::zoneOf);
+                "acme/big",
+                1,
+                sharding,
+                Map.of("a1", Set.of(), "b1", Set.of(), "b2", Set.of()),
+                ZoneRisksTest::zoneOf,
+                _ -> "");
 
         assertThat(exposure).isEqualTo(new Exposure(Set.of("a1"), Map.of("a", 1L, "b", 1L)));
+    }
+
+    @Test
+    void copyOnAnotherSideStandsInOnlyForASidesSoleHolder() {
+        Map<String, Set<String>> loading = Map.of("a1", Set.of(), "b1", Set.of(), "b2", Set.of("acme/t"));
+        exposure.count(
+                "acme/t",
+                1,
+                Sharding.whole(List.of("a1", "b1", "b2")),
+                loading,
+                ZoneRisksTest::zoneOf,
+                ZoneRisksTest::zoneOf);
+
+        assertThat(exposure.lastHolders()).containsExactly("b1");
     }
 
     @Test
@@ -80,10 +99,10 @@ class ZoneRisksTest {
     @Test
     void aCopyThatIsStillLoadingStandsInForNoOther() {
         Map<String, Set<String>> loading = Map.of("a1", Set.of(), "b1", Set.of("acme/new"));
-        exposure.count("acme/old", 1, Sharding.whole(List.of("a1", "b1")), loading, ZoneRisksTest::zoneOf);
+        exposure.count("acme/old", 1, Sharding.whole(List.of("a1", "b1")), loading, ZoneRisksTest::zoneOf, _ -> "");
         assertThat(exposure.lastHolders()).isEmpty();
 
-        exposure.count("acme/new", 1, Sharding.whole(List.of("a1", "b1")), loading, ZoneRisksTest::zoneOf);
+        exposure.count("acme/new", 1, Sharding.whole(List.of("a1", "b1")), loading, ZoneRisksTest::zoneOf, _ -> "");
         assertThat(exposure.lastHolders()).containsExactly("a1");
         assertThat(unsafe(SETTLED, "a1", "b1", "c1")).containsExactly("a");
     }
