@@ -11,10 +11,12 @@ import org.apache.kafka.common.serialization.*;
 import org.apache.kafka.streams.*;
 import org.apache.kafka.streams.kstream.*;
 
-/** The parts of `outage`, on the tables of ../local-tables/Events.java. Arguments: the part, the broker, and the part's own. */
+/** The parts of `outage`, on the tables that `bench enrich --seed SEED --cluster` leaves. Arguments: the part, the broker, and the part's own. */
 public final class Pipeline {
     static final Serde<String> TEXT = Serdes.String();
     static final int TENANTS = 3000;
+    static final long SEED = Long.parseLong(System.getenv("SEED"));
+    static final String PREFIX = "e" + Long.toString(SEED & 0xFFF, 36) + "-";
 
     public static void main(String[] arguments) throws Exception {
         Properties settings = new Properties();
@@ -29,12 +31,12 @@ public final class Pipeline {
     /** A number, a tenant, a host, a product and an address. */
     static String event(long number) {
         SplittableRandom random = new SplittableRandom(number);
-        return number + " t" + random.nextInt(TENANTS) + " web-" + random.nextInt(200) + " sku-" + random.nextInt(300) + " 10." + random.nextInt(32) + ".1.2";
+        return number + " " + PREFIX + random.nextInt(TENANTS) + " web-" + random.nextInt(200) + " sku-" + random.nextInt(300) + " 10." + random.nextInt(32) + ".1.2";
     }
 
     static String expected(String[] words) {
-        int tenant = Integer.parseInt(words[1].substring(1)), host = Integer.parseInt(words[2].substring(4));
-        return "person" + (host + tenant) % 20 + "@t" + tenant + ".example " + words[3].substring(4) + ".50 site-" + words[4].split("\\.")[1] + " null";
+        int tenant = Integer.parseInt(words[1].substring(PREFIX.length())), host = Integer.parseInt(words[2].substring(4));
+        return "person" + (SEED + host + tenant) % 20 + "@t" + tenant + ".example " + words[3] + " site-" + words[4].split("\\.")[1] + " null";
     }
 
     static void produce(Properties settings, int perSecond, int seconds) {
@@ -57,7 +59,7 @@ public final class Pipeline {
         StreamsBuilder builder = new StreamsBuilder();
         builder.stream("events", Consumed.with(TEXT, TEXT)).mapValues(event -> event.split(" "))
                 .processValues(KafkaEnrichment.ofValues(enricher, event -> event.event()[0] + "|" + (event.failure().isPresent() ? "failed|"
-                        : (event.answer("hosts").stale() ? "stale|" : "fresh|") + event.value("teams", "oncall") + " " + event.value("skus", "price") + " "
+                        : (event.answer("hosts").stale() ? "stale|" : "fresh|") + event.value("teams", "oncall") + " " + event.value("skus", "sku") + " "
                                 + event.value("nets", "site") + " " + event.value("owners", "name"))))
                 .to("enriched", Produced.with(TEXT, TEXT));
         new KafkaStreams(builder.build(), settings).start();

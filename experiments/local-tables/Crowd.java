@@ -23,6 +23,7 @@ import java.util.concurrent.locks.LockSupport;
  * and the shared table's rows.
  */
 public final class Crowd {
+    static final String PREFIX = System.getProperty("tenants", "t");
     static final Map<Long, Long> SENT = new ConcurrentHashMap<>();
     static final List<long[]> LOOKUPS = Collections.synchronizedList(new ArrayList<>()), EDITS = Collections.synchronizedList(new ArrayList<>());
     static final List<long[]> ARRIVALS = new ArrayList<>(), BUSY_ARRIVALS = new ArrayList<>();
@@ -37,6 +38,7 @@ public final class Crowd {
     public static void main(String[] arguments) throws Exception {
         int port = Integer.parseInt(arguments[2]), followers = Integer.parseInt(arguments[3]), each = Integer.parseInt(arguments[4]), tenants = Integer.parseInt(arguments[5]);
         Almanac almanac = Almanac.connect(arguments[0], arguments[1]);
+        almanac.createTenant("t0");
         Table shared = almanac.table("t0/shared");
         StringBuilder csv = new StringBuilder("id,value\n");
         for (int row = Integer.parseInt(arguments[6]); row > 0; row--) {
@@ -44,7 +46,7 @@ public final class Crowd {
         }
         shared.replace(Csv.of(csv.toString()), UploadOptions.DEFAULT.allowShrink(true));
         Lookups lookups = almanac.openLookups();
-        repeat(2_000_000, LOOKUPS, number -> lookups.get(new TableName("t" + number % tenants, "hosts"), "web-1"));
+        repeat(2_000_000, LOOKUPS, number -> lookups.get(new TableName(PREFIX + number % tenants, "hosts"), "web-1"));
         repeat(20_000_000, EDITS, number -> {
             long sent = System.nanoTime();
             SENT.put(shared.put("edited", Map.of("value", "v" + number)).version(), sent);
@@ -64,7 +66,7 @@ public final class Crowd {
             StringBuilder commands = new StringBuilder("AUTH " + arguments[1] + "\r\nFOLLOW t0/busy 0\r\nFOLLOW t0/shared 0\r\n");
             for (int own = 0; own < each; own++) {
                 for (String table : List.of("hosts", "teams", "skus", "nets")) {
-                    commands.append("FOLLOW t").append((follower * each + own) % tenants).append('/').append(table).append(" 0\r\n");
+                    commands.append("FOLLOW " + PREFIX).append((follower * each + own) % tenants).append('/').append(table).append(" 0\r\n");
                 }
             }
             Follower state = new Follower();

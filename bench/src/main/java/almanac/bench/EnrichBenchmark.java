@@ -7,9 +7,12 @@ import almanac.bench.EventWorker.Turn;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Match;
+import almanac.client.Paging;
+import almanac.client.TableSummary;
 import almanac.client.UploadOptions;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -66,6 +69,8 @@ final class EnrichBenchmark extends Benchmark {
 
     @Override
     Dataset.Shape plan() {
+        // It has no hot table to drop, and leaves its own for the next run.
+        cluster.keep |= cluster.running != null;
         return Dataset.Shape.oneTable(1, RowText.NARROW);
     }
 
@@ -75,10 +80,11 @@ final class EnrichBenchmark extends Benchmark {
         Findings findings = run.model.findings;
         String file = run.cluster.folder().resolve("cluster.json").toString();
         try (Almanac almanac = EventWorker.connect(run.cluster)) {
-            Parallel.forEach(tenants, UPLOADS_AT_ONCE, tenant -> upload(almanac, tables, tenant));
+            long[] versions = new long[tenants];
+            Parallel.forEach(tenants, UPLOADS_AT_ONCE, tenant -> versions[tenant] = upload(almanac, tables, tenant));
             try (EventWorker hollow = new EventWorker(new Setup(Side.HOLLOW, tables, file));
                     EventWorker own = new EventWorker(new Setup(Side.ALMANAC, tables, file));
-                    PriceEdits edited = new PriceEdits(almanac, tables, edits, findings)) {
+                    PriceEdits edited = new PriceEdits(almanac, tables, versions, edits, findings)) {
                 compare("uneven", own, hollow, new Turn(1, seconds, true), findings, report);
                 compare("even", own, hollow, new Turn(1, seconds, false), findings, report);
                 double[] rates = new double[rounds];
@@ -130,9 +136,15 @@ final class EnrichBenchmark extends Benchmark {
         return result;
     }
 
-    private static void upload(Almanac almanac, EventTables tables, int tenant) {
+    /** Leaves the tables that an earlier run with this seed has made. Returns the version of the tenant's prices. */
+    private static long upload(Almanac almanac, EventTables tables, int tenant) {
         almanac.createTenant(tables.tenant(tenant));
+        Map<String, Long> versions = almanac.tables(tables.tenant(tenant), Paging.FIRST).items().stream()
+                .collect(Collectors.toMap(TableSummary::name, TableSummary::version));
         for (String table : EventTables.TABLES) {
+            if (versions.containsKey(table)) {
+                continue;
+            }
             String csv = tables.lines(tenant, table).stream()
                     .map(cells -> String.join(",", cells) + "\n")
                     .collect(Collectors.joining());
@@ -141,6 +153,7 @@ final class EnrichBenchmark extends Benchmark {
                             Csv.of(csv),
                             UploadOptions.DEFAULT.match(table.equals(EventTables.NETS) ? Match.CIDR : Match.EXACT));
         }
+        return versions.getOrDefault(EventTables.SKUS, 1L);
     }
 
     /** The median, and the range. */

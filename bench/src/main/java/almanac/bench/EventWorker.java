@@ -48,6 +48,7 @@ final class EventWorker implements AutoCloseable {
                         "-Xms1g",
                         "-Xmx" + Math.max(1024, setup.tables().tenants() / 2) + "m",
                         "-Xlog:disable",
+                        "-Djava.util.logging.config.file=/dev/null",
                         "--enable-native-access=ALL-UNNAMED",
                         "--sun-misc-unsafe-memory-access=allow",
                         "-cp",

@@ -19,13 +19,16 @@ final class PriceEdits implements AutoCloseable {
 
     private final Almanac almanac;
     private final EventTables tables;
+    private final long[] versions;
     private final Findings findings;
     private final List<Thread> senders;
     private final LongAdder saved = new LongAdder();
     private final long startNanos = System.nanoTime();
     private volatile boolean isOver;
 
-    PriceEdits(Almanac almanac, EventTables tables, int perSecond, Findings findings) {
+    /** @param versions of each tenant's prices, which it raises as it goes */
+    PriceEdits(Almanac almanac, EventTables tables, long[] versions, int perSecond, Findings findings) {
+        this.versions = versions;
         this.almanac = almanac;
         this.tables = tables;
         this.findings = findings;
@@ -54,7 +57,7 @@ final class PriceEdits implements AutoCloseable {
 
     private void send(int from, int to, double gapNanos) {
         long sent = 0;
-        for (long edit = 1; !isOver; edit++) {
+        while (!isOver) {
             for (int first = from; first < to && !isOver; first += EDITS_A_REQUEST) {
                 LockSupport.parkNanos(startNanos + (long) (sent * gapNanos) - System.nanoTime());
                 List<TableEdit> edits = new ArrayList<>();
@@ -62,17 +65,19 @@ final class PriceEdits implements AutoCloseable {
                     edits.add(TableEdit.of(
                             tables.tenant(tenant) + "/" + EventTables.SKUS,
                             Edit.put(
-                                    EventTables.editedSku(tenant, edit),
-                                    Map.of("price", EventTables.editedPrice(edit)))));
+                                    EventTables.editedSku(tenant, versions[tenant]),
+                                    Map.of("price", EventTables.editedPrice(versions[tenant])))));
                 }
                 sent += edits.size();
-                check(almanac.edit(edits), edit + 1);
+                check(almanac.edit(edits), first);
             }
         }
     }
 
-    private void check(List<Outcome<Commit>> outcomes, long version) {
-        for (Outcome<Commit> outcome : outcomes) {
+    private void check(List<Outcome<Commit>> outcomes, int firstTenant) {
+        for (int index = 0; index < outcomes.size(); index++) {
+            Outcome<Commit> outcome = outcomes.get(index);
+            long version = ++versions[firstTenant + index];
             if (outcome instanceof Outcome.Committed<Commit>(Commit commit) && commit.version() == version) {
                 saved.increment();
             } else {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <em>slot</em> is its step's number times the number of events, plus its event's. One thread at a time fills it.
  */
 final class Answers {
-    /** For a lookup that was not made. */
+    /** Only the error for a missing table names its query's, and that comes with a query of its own. */
     private static final TableName NO_TABLE = new TableName("-", "-");
 
     private static final Rows NO_KEY =
@@ -22,29 +22,34 @@ final class Answers {
     final int events;
     final @Nullable String[] keys;
 
-    /** For the slots that a local table has answered straight away, with their keys' records. */
-    final @Nullable LocalImage[] images;
+    /**
+     * For the slots that a local table has answered straight away. All that is read later is copied here while it is in the cache, so no
+     * answer holds on to a table.
+     */
+    final @Nullable Columns[] columns;
 
-    final byte[][] segments;
-    final int[] records;
+    final long[] versions;
+    final byte[][] cells;
+    final int[] rowAt;
     final boolean[] areStale;
 
     /** The slots before this have their answers. */
     int answered;
 
-    private final String[] names;
+    private final List<String> names;
 
     /** For the other slots that have a key. Null while there is none. */
     private @Nullable Part @Nullable [] parts;
 
-    Answers(String[] names, int events) {
+    Answers(List<String> names, int events) {
         this.names = names;
         this.events = events;
-        int slots = Math.multiplyExact(names.length, events);
+        int slots = Math.multiplyExact(names.size(), events);
         keys = new String[slots];
-        images = new LocalImage[slots];
-        segments = new byte[slots][];
-        records = new int[slots];
+        columns = new Columns[slots];
+        versions = new long[slots];
+        cells = new byte[slots][];
+        rowAt = new int[slots];
         areStale = new boolean[slots];
     }
 
@@ -63,7 +68,7 @@ final class Answers {
         int step = indexOf(names, lookup);
         if (step < 0) {
             throw new IllegalArgumentException(
-                    "The plan has no lookup named '" + lookup + "'. It has " + List.of(names) + ".");
+                    "The plan has no lookup named '" + lookup + "'. It has " + names + ".");
         }
         int slot = step * events + event;
         if (slot >= answered) {
@@ -74,39 +79,28 @@ final class Answers {
 
     @Nullable
     String value(int slot, String column) {
-        LocalImage image = images[slot];
-        if (image == null) {
+        Columns layout = columns[slot];
+        if (layout == null) {
             Part part = partOf(slot);
             int position = part.rows().columns().indexOf(column);
             return position < 0 ? null : part.rows().value(part.index(), position);
         }
-        Columns columns = image.shape.columns();
-        int position = records[slot] == Rows.ABSENT ? -1 : columns.names().indexOf(column);
-        byte[] segment = segments[slot];
-        return position < 0
-                ? null
-                : columns.cell(position, keyOf(slot), segment, Segment.cellsAt(segment, records[slot]));
+        int position = rowAt[slot] == Rows.ABSENT ? -1 : indexOf(layout.names(), column);
+        return position < 0 ? null : layout.cell(position, keyOf(slot), cells[slot], rowAt[slot]);
     }
 
     long version(int slot) {
-        LocalImage image = images[slot];
-        return image == null ? partOf(slot).rows().version() : image.version;
+        return columns[slot] == null ? partOf(slot).rows().version() : versions[slot];
     }
 
     Rows rows(int slot) {
-        LocalImage image = images[slot];
-        if (image == null) {
+        Columns layout = columns[slot];
+        if (layout == null) {
             Part part = partOf(slot);
             return part.rows().only(part.index());
         }
-        int record = records[slot];
-        return Rows.ofLocal(
-                new Query(NO_TABLE, List.of(keyOf(slot))),
-                image.version,
-                areStale[slot],
-                image.shape.columns(),
-                segments[slot],
-                record == Rows.ABSENT ? Rows.NO_ROW : new int[] {Segment.cellsAt(segments[slot], record)});
+        Query query = new Query(NO_TABLE, List.of(keyOf(slot)));
+        return Rows.ofLocal(query, versions[slot], areStale[slot], layout, cells[slot], new int[] {rowAt[slot]});
     }
 
     Optional<AlmanacClientException> failure(int event) {
@@ -129,12 +123,12 @@ final class Answers {
     }
 
     @SuppressWarnings("ReferenceEquality") // Programs mostly use one constant for a name.
-    private static int indexOf(String[] names, String name) {
-        for (int index = 0; index < names.length; index++) {
-            if (names[index] == name) {
+    private static int indexOf(List<String> names, String name) {
+        for (int index = 0; index < names.size(); index++) {
+            if (names.get(index) == name) {
                 return index;
             }
         }
-        return List.of(names).indexOf(name);
+        return names.indexOf(name);
     }
 }

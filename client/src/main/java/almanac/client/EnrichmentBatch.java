@@ -66,6 +66,11 @@ final class EnrichmentBatch<E> {
             tenants[event] = tenantOf.of(events.get(event).event());
         }
         for (int event = 0; event < tenants.length; event++) {
+            // A loop of its own has all names fetched from memory together.
+            String tenant = tenants[event];
+            tenants[event] = tenant == null || tenant.isEmpty() ? null : tenant;
+        }
+        for (int event = 0; event < tenants.length; event++) {
             @Nullable KnownTable[] own = tables.of(tenants[event]);
             for (int step = 0; step < own.length; step++) {
                 known[step * tenants.length + event] = own[step];
@@ -116,14 +121,14 @@ final class EnrichmentBatch<E> {
         List<Group> groups = new ArrayList<>();
         Map<TableName, Group> filling = new LinkedHashMap<>();
         for (int slot = from; slot < to; slot++) {
-            if (answers.keys[slot] == null || answers.images[slot] != null) {
+            if (answers.keys[slot] == null || answers.columns[slot] != null) {
                 continue;
             }
             int step = slot / tenants.length;
             String tenant = tenants[slot % tenants.length];
             TableName table = tables.nameOf(step, tenant);
             if (table == null) {
-                answers.fail(slot, Problem.of(0, "invalid_request", "'" + tenant + "' is not a tenant's name."));
+                answers.fail(slot, Problem.of(0, "invalid_request", tenant == null ? "The event names no tenant." : "'" + tenant + "' is not a tenant's name."));
                 continue;
             }
             if (known[slot] == null) {

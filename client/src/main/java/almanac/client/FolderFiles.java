@@ -37,7 +37,7 @@ final class FolderFiles {
     static final String TEMPORARY = ".almanac-new";
 
     static final String INDEX = "almanac-index";
-    private static final String FORMAT = "local tables 1";
+    private static final String FORMAT = "local tables 2";
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int SMALL_FILE_BYTES = 32 << 10;
 

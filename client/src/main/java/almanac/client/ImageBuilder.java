@@ -165,25 +165,11 @@ final class ImageBuilder {
     }
 
     private byte[] merged(byte[] old, @Nullable Pending put, @Nullable Pending gone) {
-        Pending all = put != null ? put : new Pending(0);
-        if (Segment.firstRecord(old) < old.length) {
-            byte[] replaced = Segment.of(all.bytes, all.length, seed);
-            byte[] removed = gone == null ? Segment.EMPTY : Segment.of(gone.bytes, gone.length, seed);
-            all.bytes = Arrays.copyOf(all.bytes, all.length + old.length);
-            for (int at = Segment.firstRecord(old); at < old.length; at = Segment.endOf(old, at)) {
-                long hash = Segment.hashOfKey(seed, old, at);
-                if (!hasKeyOf(replaced, hash, old, at) && !hasKeyOf(removed, hash, old, at)) {
-                    all.add(old, at, Segment.endOf(old, at) - at);
-                }
-            }
-        }
-        return Segment.of(all.bytes, all.length, seed);
-    }
-
-    private static boolean hasKeyOf(byte[] segment, long hash, byte[] other, int record) {
-        int entry = Segment.entryOf(segment, hash);
-        return Segment.find(segment, entry, other, Segment.keyAt(other, record), Segment.keyLength(other, record))
-                != Rows.ABSENT;
+        Pending added = put != null ? put : new Pending(0);
+        Pending removed = gone != null ? gone : new Pending(0);
+        return Segment.firstRecord(old) == old.length
+                ? Segment.of(added.bytes, added.length, seed)
+                : Segment.changed(old, added.bytes, added.length, removed.bytes, removed.length, seed);
     }
 
     private static int segmentsFor(long bytes) {

@@ -92,12 +92,14 @@ final class LocalLookups {
         if (nowMillis > tables.tokenExpiresAtMillis || !tables.ownsKnownTables) {
             return false;
         }
-        LocalProbe probe = new LocalProbe(answers.images, answers.keys, answers.segments, answers.records);
+        @Nullable LocalImage[] images = new LocalImage[to];
+        LocalProbe probe = new LocalProbe(images, answers.keys, answers.cells, answers.rowAt);
         int keys = 0;
         for (int first = from; first < to; first += LocalProbe.WINDOW) {
             int end = Math.min(to, first + LocalProbe.WINDOW);
-            keys += admit(known, answers, first, end, nowMillis);
+            keys += admit(known, images, answers, first, end, nowMillis);
             probe.find(first, end);
+            probe.gather(first, end);
         }
         localKeys.add(keys);
         for (int slot = from; slot < to; slot++) {
@@ -107,8 +109,7 @@ final class LocalLookups {
     }
 
     /** Gives those slots their images, and returns how many they are. */
-    private int admit(@Nullable KnownTable[] known, Answers answers, int from, int to, long nowMillis) {
-        @Nullable LocalImage[] images = answers.images;
+    private int admit(@Nullable KnownTable[] known, @Nullable LocalImage[] images, Answers answers, int from, int to, long nowMillis) {
         for (int slot = from; slot < to; slot++) {
             KnownTable table = known[slot];
             images[slot] = table == null || answers.keys[slot] == null ? null : table.local;
@@ -130,6 +131,8 @@ final class LocalLookups {
                 continue;
             }
             table.saw(image.version);
+            answers.columns[slot] = image.shape.columns();
+            answers.versions[slot] = image.version;
             answers.areStale[slot] = isStale;
             keys++;
             stale += isStale ? 1 : 0;
@@ -218,11 +221,11 @@ final class LocalLookups {
         return images;
     }
 
-    /** No version is 0. It is read so that the images are fetched from memory together. */
+    /** No version is 0, and no table has no key. Both are read so that both ends of the images are fetched from memory together. */
     private static void fetch(@Nullable LocalImage[] images, int from, int to) {
         for (int index = from; index < to; index++) {
             LocalImage image = images[index];
-            if (image != null && image.version == 0) {
+            if (image != null && (image.version == 0 || image.shape.keyColumns() == 0)) {
                 images[index] = null;
             }
         }

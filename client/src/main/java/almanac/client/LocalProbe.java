@@ -1,5 +1,6 @@
 package almanac.client;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +97,35 @@ final class LocalProbe {
             LocalImage image = images[slot];
             if (image != null) {
                 search(image, keys[slot - from], slot);
+            } else {
+                places[slot] = Rows.ABSENT;
             }
+        }
+    }
+
+    /**
+     * After {@link #find}, copies the rows' cells into one array, which takes the place of their segments. Each record becomes the place of
+     * its first cell there.
+     */
+    void gather(int from, int to) {
+        int bytes = 0;
+        for (int slot = from; slot < to; slot++) {
+            int record = places[slot];
+            if (record != Rows.ABSENT) {
+                bytes += Segment.endOf(segments[slot], record) - Segment.cellsAt(segments[slot], record);
+            }
+        }
+        byte[] cells = new byte[bytes];
+        for (int slot = from, free = 0; slot < to; slot++) {
+            int record = places[slot];
+            if (record != Rows.ABSENT) {
+                int at = Segment.cellsAt(segments[slot], record);
+                int length = Segment.endOf(segments[slot], record) - at;
+                System.arraycopy(segments[slot], at, cells, free, length);
+                places[slot] = free;
+                free += length;
+            }
+            segments[slot] = cells;
         }
     }
 
@@ -111,37 +140,11 @@ final class LocalProbe {
         places[slot] = record;
     }
 
-    @SuppressWarnings("ReferenceEquality") // Rows of one segment need no copy.
     private Rows rows(Query query, LocalImage image, int first, boolean isStale) {
-        int[] rowAt = new int[query.keys().size()];
-        byte[] shared = Rows.NO_CELLS;
-        int bytes = 0;
-        boolean areApart = false;
-        for (int index = 0; index < rowAt.length; index++) {
-            int record = places[first + index];
-            byte[] segment = segments[first + index];
-            rowAt[index] = record == Rows.ABSENT ? Rows.ABSENT : Segment.cellsAt(segment, record);
-            if (record != Rows.ABSENT) {
-                areApart |= shared.length > 0 && shared != segment;
-                shared = segment;
-                bytes += Segment.endOf(segment, record) - rowAt[index];
-            }
-        }
-        byte[] cells = areApart ? gathered(first, rowAt, bytes) : shared;
-        return Rows.ofLocal(query, image.version, isStale, image.shape.columns(), cells, rowAt);
-    }
-
-    private byte[] gathered(int first, int[] rowAt, int bytes) {
-        byte[] cells = new byte[bytes];
-        for (int index = 0, free = 0; index < rowAt.length; index++) {
-            if (rowAt[index] != Rows.ABSENT) {
-                byte[] segment = segments[first + index];
-                int length = Segment.endOf(segment, places[first + index]) - rowAt[index];
-                System.arraycopy(segment, rowAt[index], cells, free, length);
-                rowAt[index] = free;
-                free += length;
-            }
-        }
-        return cells;
+        int end = first + query.keys().size();
+        gather(first, end);
+        byte[] cells = end == first ? Rows.NO_CELLS : segments[first];
+        return Rows.ofLocal(
+                query, image.version, isStale, image.shape.columns(), cells, Arrays.copyOfRange(places, first, end));
     }
 }

@@ -20,7 +20,9 @@ record LocalShape(Columns columns, Match match, int keyColumns, BitSet rangeKind
     /** @param key the positions of its columns */
     static LocalShape of(List<String> names, Match match, List<Integer> key) {
         int leftOut = match == Match.EXACT && key.size() == 1 ? key.get(0) : -1;
-        return new LocalShape(new Columns(names, leftOut, 0), match, key.size(), new BitSet());
+        // A program's constants are then found without comparing their letters.
+        List<String> interned = names.stream().map(String::intern).toList();
+        return new LocalShape(new Columns(interned, leftOut, 0), match, key.size(), new BitSet());
     }
 
     /** The stored key to look for first. It is empty, which no row's is, if none can match. */

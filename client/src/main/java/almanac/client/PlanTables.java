@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The tables of one plan's steps for each tenant, so that an event needs one search for all of its lookups. Thread-safe. */
 final class PlanTables {
     /** The names of the steps. */
-    final String[] names;
+    final List<String> names;
 
     private final SeenVersions seen;
     private final List<? extends EnrichmentPlan.Step<?>> steps;
@@ -22,8 +22,8 @@ final class PlanTables {
     PlanTables(SeenVersions seen, EnrichmentPlan<?> plan) {
         this.seen = seen;
         this.steps = plan.steps;
-        this.names = steps.stream().map(EnrichmentPlan.Step::name).toArray(String[]::new);
-        this.shared = new KnownTable[names.length];
+        this.names = steps.stream().map(EnrichmentPlan.Step::name).toList();
+        this.shared = new KnownTable[names.size()];
     }
 
     /** For each step, its table, or null if that has yet to be {@linkplain #learn learnt}. */
@@ -36,7 +36,7 @@ final class PlanTables {
     @Nullable
     TableName nameOf(int step, @Nullable String tenant) {
         String owner = steps.get(step).tenant() != null ? steps.get(step).tenant() : tenant;
-        return owner == null || owner.isEmpty() || owner.contains("/")
+        return owner == null || owner.contains("/")
                 ? null
                 : new TableName(owner, steps.get(step).table());
     }

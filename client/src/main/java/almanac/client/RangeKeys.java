@@ -29,8 +29,8 @@ final class RangeKeys {
 
     /** For a range, its own key. For an address, that of the longest range which may hold it. */
     static byte[] first(String asked, BitSet kinds) {
-        byte[] key = parse(asked);
-        if (key == null || asked.indexOf('/') >= 0) {
+        byte[] key = parseV4(asked, 0, asked.length());
+        if (key == null && ((key = parse(asked)) == null || asked.indexOf('/') >= 0)) {
             return key == null ? LocalShape.NO_KEY : key;
         }
         byte[] longest = longest(asked, key, kindOf(key), kinds);
@@ -87,17 +87,21 @@ final class RangeKeys {
     /** Four numbers up to 255, none with a leading zero. */
     private static byte @Nullable [] parseV4(String text, int from, int to) {
         byte[] key = {(byte) (V4 + V4_BITS), 0, 0, 0, 0};
-        int start = from;
-        for (int part = 1; part < key.length; part++) {
-            int end = part == key.length - 1 ? to : text.indexOf('.', start);
-            int value = end < 0 || end > to || end - start > 3 ? -1 : decimal(text, start, end);
-            if (value < 0 || value > 255 || (end - start > 1 && text.charAt(start) == '0')) {
+        int part = 1;
+        int value = -1;
+        for (int at = from; at < to; at++) {
+            char next = text.charAt(at);
+            if (next == '.' && value >= 0 && part < key.length - 1) {
+                key[part++] = (byte) value;
+                value = -1;
+            } else if (next < '0' || next > '9' || value == 0) {
+                return null;
+            } else if ((value = Math.max(value, 0) * 10 + next - '0') > 255) {
                 return null;
             }
-            key[part] = (byte) value;
-            start = end + 1;
         }
-        return key;
+        key[part] = (byte) value;
+        return part == key.length - 1 && value >= 0 ? key : null;
     }
 
     private static byte @Nullable [] parseV6(String text, int end) {

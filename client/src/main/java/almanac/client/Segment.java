@@ -24,24 +24,86 @@ final class Segment {
         for (int end = from + length - Long.BYTES; at < end; at += Long.BYTES) {
             state = fold(state ^ (long) BinaryReader.LONGS.get(bytes, at), seed | 1);
         }
-        long last = 0;
+        return fold(fold(state ^ lastWord(bytes, from, length), seed | 1), 0x9E3779B97F4A7C15L);
+    }
+
+    /** A key's last eight bytes. Shorter keys of one length have the same only if they are equal. */
+    private static long lastWord(byte[] bytes, int from, int length) {
         if (length >= Long.BYTES) {
-            last = (long) BinaryReader.LONGS.get(bytes, from + length - Long.BYTES);
-        } else {
-            for (; at < from + length; at++) {
-                last = last << Byte.SIZE | (bytes[at] & 0xFF);
-            }
+            return (long) BinaryReader.LONGS.get(bytes, from + length - Long.BYTES);
         }
-        return fold(fold(state ^ last, seed | 1), 0x9E3779B97F4A7C15L);
+        if (length >= Integer.BYTES) {
+            return (long) (int) INTS.get(bytes, from) << Integer.SIZE
+                    | Integer.toUnsignedLong((int) INTS.get(bytes, from + length - Integer.BYTES));
+        }
+        return length == 0
+                ? 0
+                : (bytes[from] & 0xFF) << 16 | (bytes[from + length / 2] & 0xFF) << 8 | (bytes[from + length - 1] & 0xFF);
     }
 
     /** Sorts the records of an array's first bytes, whose keys differ, into buckets. */
     static byte[] of(byte[] records, int length, long seed) {
+        return of(records, length, seed, Math.max(1, Math.min(countOf(records, length), length / BUCKET_BYTES)));
+    }
+
+    /**
+     * A segment with some records put, and the keys of others deleted. It keeps the buckets, so that those without a change are only copied,
+     * unless they have become too full or too empty.
+     */
+    static byte[] changed(byte[] old, byte[] put, int putLength, byte[] deleted, int deletedLength, long seed) {
+        int buckets = bucketAt(old, 0);
+        byte[] added = of(put, putLength, seed, buckets);
+        byte[] removed = of(deleted, deletedLength, seed, buckets);
+        int first = firstRecord(old);
+        byte[] next = Arrays.copyOf(old, old.length + putLength);
+        int free = first;
+        int copied = first;
+        for (int entry = Integer.BYTES; entry < first - Integer.BYTES; entry += Integer.BYTES) {
+            int start = bucketAt(old, entry);
+            INTS.set(next, entry, free + start - copied);
+            if (bytesIn(added, entry) + bytesIn(removed, entry) > 0) {
+                free = copy(old, copied, start, next, free);
+                copied = start + bytesIn(old, entry);
+                for (int at = start; at < copied; at = endOf(old, at)) {
+                    if (!hasKeyOf(added, entry, old, at) && !hasKeyOf(removed, entry, old, at)) {
+                        free = copy(old, at, endOf(old, at), next, free);
+                    }
+                }
+                free = copy(added, bucketAt(added, entry), bucketAt(added, entry + Integer.BYTES), next, free);
+            }
+        }
+        free = copy(old, copied, old.length, next, free);
+        INTS.set(next, first - Integer.BYTES, free);
+        int length = free - first;
+        return length < buckets * (BUCKET_BYTES * 2 / 3) || length > buckets * (BUCKET_BYTES * 3 / 2)
+                ? of(Arrays.copyOfRange(next, first, free), length, seed)
+                : Arrays.copyOf(next, free);
+    }
+
+    private static int bytesIn(byte[] segment, int entry) {
+        return bucketAt(segment, entry + Integer.BYTES) - bucketAt(segment, entry);
+    }
+
+    private static boolean hasKeyOf(byte[] segment, int entry, byte[] other, int record) {
+        return find(segment, entry, other, keyAt(other, record), keyLength(other, record)) != Rows.ABSENT;
+    }
+
+    /** Returns where the copy ends. */
+    private static int copy(byte[] source, int from, int to, byte[] target, int at) {
+        System.arraycopy(source, from, target, at, to - from);
+        return at + to - from;
+    }
+
+    private static int countOf(byte[] records, int length) {
         int count = 0;
         for (int at = 0; at < length; at = endOf(records, at)) {
             count++;
         }
-        int buckets = Math.max(1, Math.min(count, length / BUCKET_BYTES));
+        return count;
+    }
+
+    private static byte[] of(byte[] records, int length, long seed, int buckets) {
+        int count = countOf(records, length);
         int[] bucketOf = new int[count];
         int[] free = new int[buckets + 1];
         free[0] = Integer.BYTES * (buckets + 2);
@@ -85,10 +147,13 @@ final class Segment {
     /** Where the key's record is in the bucket of that entry, or {@link Rows#ABSENT}. */
     static int find(byte[] segment, int entry, byte[] key, int keyAt, int keyLength) {
         int end = bucketAt(segment, entry + Integer.BYTES);
+        long last = lastWord(key, keyAt, keyLength);
         for (int at = bucketAt(segment, entry); at < end; at = endOf(segment, at)) {
             int from = keyAt(segment, at);
             if (numberAt(segment, at) == keyLength
-                    && Arrays.equals(segment, from, from + keyLength, key, keyAt, keyAt + keyLength)) {
+                    && lastWord(segment, from, keyLength) == last
+                    && (keyLength <= Long.BYTES
+                            || Arrays.equals(segment, from, from + keyLength, key, keyAt, keyAt + keyLength))) {
                 return at;
             }
         }
@@ -104,7 +169,7 @@ final class Segment {
     }
 
     static int keyAt(byte[] bytes, int record) {
-        return afterNumber(bytes, afterNumber(bytes, record));
+        return (bytes[record] | bytes[record + 1]) >= 0 ? record + 2 : afterNumber(bytes, afterNumber(bytes, record));
     }
 
     static int cellsAt(byte[] bytes, int record) {
@@ -120,6 +185,9 @@ final class Segment {
     }
 
     private static int numberAt(byte[] bytes, int from) {
+        if (bytes[from] >= 0) {
+            return bytes[from];
+        }
         int value = 0;
         for (int at = from, shift = 0; ; at++, shift += 7) {
             value |= (bytes[at] & 0x7F) << shift;
