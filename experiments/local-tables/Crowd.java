@@ -26,13 +26,13 @@ public final class Crowd {
     static final String PREFIX = System.getProperty("tenants", "t");
     static final Map<Long, Long> SENT = new ConcurrentHashMap<>();
     static final List<long[]> LOOKUPS = Collections.synchronizedList(new ArrayList<>()), EDITS = Collections.synchronizedList(new ArrayList<>());
-    static final List<long[]> ARRIVALS = new ArrayList<>(), BUSY_ARRIVALS = new ArrayList<>();
+    static final List<long[]> ARRIVALS = new ArrayList<>(), BUSY_ARRIVALS = new ArrayList<>(), HELD_ARRIVALS = new ArrayList<>();
     static final Map<Long, Long> BUSY_SENT = new ConcurrentHashMap<>();
 
     static final class Follower {
         final ByteBuffer in = ByteBuffer.allocate(256 << 10);
         int tablesLeft;
-        long busyVersion, busySince;
+        long busyVersion, busySince, sharedVersion, sharedSince;
     }
 
     public static void main(String[] arguments) throws Exception {
@@ -57,7 +57,7 @@ public final class Crowd {
             long sent = System.nanoTime();
             BUSY_SENT.put(busy.put("edited", Map.of("value", "v" + number)).version(), sent);
         });
-        Thread.sleep(8000);
+        Thread.sleep(5000);
         Selector selector = Selector.open();
         Map<SocketChannel, String> sockets = new java.util.LinkedHashMap<>();
         long loaded = 0, bytes = 0;
@@ -79,7 +79,7 @@ public final class Crowd {
             socket.getKey().write(ByteBuffer.wrap(socket.getValue().getBytes(StandardCharsets.UTF_8)));
         }
         int left = followers;
-        while (loaded == 0 || System.nanoTime() - loaded < 6e9) {
+        while (loaded == 0 || System.nanoTime() - loaded < 4e9) {
             selector.select(100);
             for (SelectionKey key : selector.selectedKeys()) {
                 Follower state = (Follower) key.attachment();
@@ -92,14 +92,18 @@ public final class Crowd {
         System.out.printf("%d followers had all their tables after %.1f s; %d MB in all%n", followers, (loaded - start) / 1e9, bytes >> 20);
         long[][] spans = {{start - 4_000_000_000L, start}, {start, loaded}, {loaded + 2_000_000_000L, Long.MAX_VALUE}};
         List<long[]> delays = ARRIVALS.stream().filter(one -> SENT.containsKey(one[0])).map(one -> new long[] {SENT.get(one[0]), one[1] - SENT.get(one[0])}).toList();
-        // Every edit that was sent after a follower had the table, until it had that version or a later one.
-        List<long[]> busyDelays = BUSY_ARRIVALS.stream().filter(one -> BUSY_SENT.getOrDefault(one[0], Long.MIN_VALUE) > one[2])
-                .map(one -> new long[] {BUSY_SENT.get(one[0]), one[1] - BUSY_SENT.get(one[0])}).toList();
+        List<long[]> busyDelays = held(BUSY_ARRIVALS, BUSY_SENT), heldDelays = held(HELD_ARRIVALS, SENT);
         for (int span = 0; span < spans.length; span++) {
-            System.out.printf("%-8s lookups %s, edits %s, at followers: of the large table %s, of the small one %s%n", List.of("before", "starting", "after").get(span),
-                    spread(LOOKUPS, spans[span]), spread(EDITS, spans[span]), spread(delays, spans[span]), spread(busyDelays, spans[span]));
+            System.out.printf("%-8s lookups %s, edits %s, at followers: of the large table %s, once they had it %s, of the small one %s%n", List.of("before", "starting", "after").get(span),
+                    spread(LOOKUPS, spans[span]), spread(EDITS, spans[span]), spread(delays, spans[span]), spread(heldDelays, spans[span]), spread(busyDelays, spans[span]));
         }
         System.exit(0);
+    }
+
+    /** Every edit that was sent after a follower had the table, until it had that version or a later one. */
+    static List<long[]> held(List<long[]> arrivals, Map<Long, Long> sent) {
+        return arrivals.stream().filter(one -> sent.getOrDefault(one[0], Long.MIN_VALUE) > one[2])
+                .map(one -> new long[] {sent.get(one[0]), one[1] - sent.get(one[0])}).toList();
     }
 
     /** Returns whether the follower has just got its last table. It goes by lines, and passes over long strings. */
@@ -125,6 +129,11 @@ public final class Crowd {
                     }
                     if (isShared) {
                         ARRIVALS.add(new long[] {version, System.nanoTime()});
+                        state.sharedSince = state.sharedVersion == 0 ? System.nanoTime() : state.sharedSince;
+                        for (long each = state.sharedVersion + 1; state.sharedVersion > 0 && each <= version; each++) {
+                            HELD_ARRIVALS.add(new long[] {each, System.nanoTime(), state.sharedSince});
+                        }
+                        state.sharedVersion = version;
                     }
                     state.tablesLeft -= isShared ? 0 : 1;
                     if (isShared && state.tablesLeft == 0 && !DONE.containsKey(state)) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>Tables that events use become local as far as there is room, and so do the lists of tenants that lack a table. The other lookups
  * are grouped by table, and go over the network. Each succeeds or fails alone, so check {@link Enriched#failure()}. If no node answers, those
  * wait until that has lasted for the {@linkplain LookupOptions#deadline deadline}, and fail at once from then on.
+ * Local tables answer as stale meanwhile, and for up to 30 s afterwards while they catch up.
  */
 public final class Enricher<E> {
     private final Lookups lookups;

@@ -170,7 +170,7 @@ final class EnrichmentBatch<E> {
             queries.add(new Query(group.table(), keys));
             lookups.followListOf(group.table().tenant(), /* lacksTable= */ false);
         }
-        return lookups.getAllAsync(queries).thenCompose(all -> {
+        return lookups.getAllForEnricher(queries).thenCompose(all -> {
             List<Group> failed = new ArrayList<>(0);
             for (int index = 0; index < groups.size(); index++) {
                 Rows rows = all.get(index);

@@ -470,7 +470,12 @@ final class Lane {
         return outage.isOut();
     }
 
-    /** For how long that has been so, or 0. May be called from any thread. */
+    /** May be called from any thread. */
+    boolean isOutOrRecovering() {
+        return outage.isOutOrRecovering();
+    }
+
+    /** For how long no node has answered, or 0. May be called from any thread. */
     long outageNanos() {
         return outage.isOut() ? System.nanoTime() - outage.outAtNanos : 0;
     }

@@ -24,6 +24,14 @@ final class LocalLookups {
     /** One query in so many is counted for its table, since threads that write to a table's image slow its other readers. */
     private static final int SAMPLE = 16;
 
+    /** What a lookup expects of the network, which decides whether a stale table answers it. */
+    enum Network {
+        MAY_ANSWER,
+        HAS_FAILED,
+        /** An enricher's, during an outage and soon after it. See {@link Lookups#isOutOrRecovering}. */
+        IS_SPARED
+    }
+
     final LocalTables tables;
 
     private final Lookups network;
@@ -40,7 +48,7 @@ final class LocalLookups {
     }
 
     CompletableFuture<Rows> get(Query query) {
-        Rows here = answerHere(new Query[] {query}, /* hasNetworkFailed= */ false)[0];
+        Rows here = answerHere(new Query[] {query}, Network.MAY_ANSWER)[0];
         CompletableFuture<Rows> result = new CompletableFuture<>();
         if (here != null) {
             complete(result, here);
@@ -50,9 +58,9 @@ final class LocalLookups {
         return result;
     }
 
-    CompletableFuture<List<Rows>> getAll(List<Query> list, @Nullable ObjIntConsumer<Rows> each) {
+    CompletableFuture<List<Rows>> getAll(List<Query> list, @Nullable ObjIntConsumer<Rows> each, Network expected) {
         Query[] queries = list.toArray(new Query[0]);
-        @Nullable Rows[] answers = answerHere(queries, /* hasNetworkFailed= */ false);
+        @Nullable Rows[] answers = answerHere(queries, expected);
         List<Integer> left = new ArrayList<>(0);
         try {
             for (int index = 0; index < answers.length; index++) {
@@ -84,7 +92,7 @@ final class LocalLookups {
     }
 
     /**
-     * Answers the slots whose tables are local and have the client's version, if they are fresh or no node answers. It makes no object
+     * Answers the slots whose tables are local and have the client's version, if they are fresh or the network is to be spared. It makes no object
      * for a lookup, and leaves every other case to {@link #getAll}. Returns whether no slot with a key is left.
      */
     boolean answerAtOnce(@Nullable KnownTable[] known, Answers answers, int from, int to) {
@@ -126,7 +134,7 @@ final class LocalLookups {
             }
             boolean isStale = nowMillis > image.freshUntilMillis;
             if (!hasVersion(image, 0, table)
-                    || (isStale && !(nowMillis <= image.usableUntilMillis && network.isInOutage()))) {
+                    || (isStale && !(nowMillis <= image.usableUntilMillis && network.isOutOrRecovering()))) {
                 images[slot] = null;
                 continue;
             }
@@ -172,7 +180,7 @@ final class LocalLookups {
     }
 
     /** Null for each that can't be answered here, or shouldn't be. */
-    private @Nullable Rows[] answerHere(Query[] queries, boolean hasNetworkFailed) {
+    private @Nullable Rows[] answerHere(Query[] queries, Network expected) {
         @Nullable Rows[] answers = new Rows[queries.length];
         long nowMillis = LocalClock.now();
         if (nowMillis > tables.tokenExpiresAtMillis) {
@@ -188,10 +196,10 @@ final class LocalLookups {
             KnownTable table = known[index];
             if (image == null || table == null) {
                 images[index] = null;
-                answers[index] = missingTable(query, table, nowMillis, hasNetworkFailed);
+                answers[index] = missingTable(query, table, nowMillis, expected);
                 keys += answers[index] == null ? 0 : query.keys().size();
             } else if (hasVersion(image, query.minVersion(), table)
-                    && mayAnswer(image, query, nowMillis, hasNetworkFailed)) {
+                    && mayAnswer(image, query, nowMillis, expected)) {
                 table.saw(image.version);
                 keys += query.keys().size();
                 if (index % SAMPLE == sampled) {
@@ -238,15 +246,15 @@ final class LocalLookups {
                 && image.version >= asked;
     }
 
-    private boolean mayAnswer(LocalImage image, Query query, long nowMillis, boolean hasNetworkFailed) {
+    private boolean mayAnswer(LocalImage image, Query query, long nowMillis, Network expected) {
         return nowMillis <= image.freshUntilMillis
                 || (nowMillis <= image.usableUntilMillis
-                        && mayAnswerStale(tables.byName.get(query.table()), query, hasNetworkFailed));
+                        && mayAnswerStale(tables.byName.get(query.table()), query, expected));
     }
 
     /** Null unless the tenant's list shows that there is no such table. */
     private @Nullable Rows missingTable(
-            Query query, @Nullable KnownTable known, long nowMillis, boolean hasNetworkFailed) {
+            Query query, @Nullable KnownTable known, long nowMillis, Network expected) {
         if (query.minVersion() != 0 || (known != null && known.seen() > 0)) {
             return null;
         }
@@ -259,20 +267,20 @@ final class LocalLookups {
                 || listing.tables().contains(query.table().table())) {
             return null;
         }
-        return isFresh || (tenant.isUsable(nowMillis) && mayAnswerStale(tenant, query, hasNetworkFailed))
+        return isFresh || (tenant.isUsable(nowMillis) && mayAnswerStale(tenant, query, expected))
                 ? Rows.noLocalTable(query, !isFresh)
                 : null;
     }
 
-    private boolean mayAnswerStale(@Nullable Followed held, Query query, boolean hasNetworkFailed) {
+    private boolean mayAnswerStale(@Nullable Followed held, Query query, Network expected) {
         if (held == null) {
             return false;
         }
         AtomicBoolean probe = held.probe;
-        if (network.isInOutage()) {
+        if (expected == Network.IS_SPARED || network.isInOutage()) {
             // Nothing needs trying: the client calls the nodes by itself.
             probe = null;
-        } else if (hasNetworkFailed) {
+        } else if (expected == Network.HAS_FAILED) {
             held.probe = probe != null ? probe : new AtomicBoolean();
             probe = null;
         } else if (probe == null) {
@@ -315,7 +323,7 @@ final class LocalLookups {
     }
 
     private CompletableFuture<?> afterCatchingUp(Query[] queries, int index, ObjIntConsumer<Rows> answered) {
-        Rows here = answerHere(new Query[] {queries[index]}, /* hasNetworkFailed= */ false)[0];
+        Rows here = answerHere(new Query[] {queries[index]}, Network.MAY_ANSWER)[0];
         if (here == null) {
             fallbackKeys.add(queries[index].keys().size());
             return send(queries, List.of(index), answered);
@@ -337,7 +345,7 @@ final class LocalLookups {
                 tables.noteMissing(some.get(index).table());
             }
             Rows instead =
-                    hasFailed(rows) ? answerHere(new Query[] {some.get(index)}, /* hasNetworkFailed= */ true)[0] : null;
+                    hasFailed(rows) ? answerHere(new Query[] {some.get(index)}, Network.HAS_FAILED)[0] : null;
             answered.accept(Objects.requireNonNullElse(instead, rows), places.get(index));
         });
     }

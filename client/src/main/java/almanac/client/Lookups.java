@@ -84,7 +84,7 @@ public final class Lookups implements AutoCloseable {
 
     /** As {@link #getAll}, but never blocks. The future completes once every query has its rows or its failure. */
     public CompletableFuture<List<Rows>> getAllAsync(List<Query> queries) {
-        return local == null ? sendAll(queries, null) : local.getAll(queries, null);
+        return local == null ? sendAll(queries, null) : local.getAll(queries, null, LocalLookups.Network.MAY_ANSWER);
     }
 
     /**
@@ -92,7 +92,7 @@ public final class Lookups implements AutoCloseable {
      * called once for each query, by one thread at a time. If it throws, the future fails with that.
      */
     public CompletableFuture<List<Rows>> getAllAsync(List<Query> queries, ObjIntConsumer<Rows> each) {
-        return local == null ? sendAll(queries, each) : local.getAll(queries, each);
+        return local == null ? sendAll(queries, each) : local.getAll(queries, each, LocalLookups.Network.MAY_ANSWER);
     }
 
     /** As {@link #getAllAsync}, always over the network. */
@@ -135,6 +135,26 @@ public final class Lookups implements AutoCloseable {
     /** See {@link LocalLookups#answerAtOnce}. */
     boolean answerAtOnce(@Nullable KnownTable[] known, Answers answers, int from, int to) {
         return local != null && local.answerAtOnce(known, answers, from, to);
+    }
+
+    /** As {@link #getAllAsync}, but stale tables answer while {@link #isOutOrRecovering}. */
+    CompletableFuture<List<Rows>> getAllForEnricher(List<Query> queries) {
+        return local != null && isOutOrRecovering()
+                ? local.getAll(queries, null, LocalLookups.Network.IS_SPARED)
+                : getAllAsync(queries);
+    }
+
+    /**
+     * Whether no node answers, or none did a moment ago. Every local table is stale then, and a pipeline that turned to the nodes would stall,
+     * and hold up its tables' catching up.
+     */
+    boolean isOutOrRecovering() {
+        for (Lane lane : lanes) {
+            if (lane.isOutOrRecovering()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** See {@link LocalTables#list}. */

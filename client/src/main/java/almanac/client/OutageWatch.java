@@ -14,6 +14,9 @@ final class OutageWatch {
     private static final int TICKS_TO_OUTAGE = 6;
     private static final int TICKS_BETWEEN_CALLS = 10;
 
+    /** Thousands of tables have taken 10 s to be followed again at a node that had just started. */
+    private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     /** When the last outage was found. Any thread may read it. */
     volatile long outAtNanos;
 
@@ -23,6 +26,7 @@ final class OutageWatch {
     private boolean isTicking;
     private long silentTicks;
     private volatile boolean isOut;
+    private volatile long recoveredAtNanos = System.nanoTime();
 
     OutageWatch(Lane lane, EventLoop loop) {
         this.lane = lane;
@@ -42,9 +46,17 @@ final class OutageWatch {
         return isOut;
     }
 
+    /** Or an outage has just ended: for as long as it lasted, up to a limit. Any thread. */
+    boolean isOutOrRecovering() {
+        return isOut || System.nanoTime() - recoveredAtNanos < 0;
+    }
+
     void heard() {
         silentTicks = 0;
         if (isOut) {
+            // A moment's silence makes no table stale, and mustn't hide that one is.
+            long nowNanos = System.nanoTime();
+            recoveredAtNanos = Math.max(recoveredAtNanos, nowNanos + Math.min(RECOVERY_NANOS, nowNanos - outAtNanos));
             isOut = false;
         }
     }
