@@ -45,6 +45,19 @@ An age that is relative to the frame is wrong for a client that was paused: it r
 
 The followers' thread took 7.7 s of processor time in those 16 s. Most of that is one write for each follower and round, so a longer round is the way to save it. I tried no other length than 25 ms.
 
+### What the 817 ms were
+
+Another model took this up later, and guessed that rounds wait behind a thousand posted writes of 64 KB. It had whole tables go out between the rounds, one write at a time, and bounded what the kernel queues (`experiments/local-tables/turns.patch`).
+The guess was mostly wrong. That figure counts edits which were sent while a follower was still loading the table, so it is the time of the load. The program now also times the edits that are sent once a follower has the table, and those of a small table that it got first. These are p99s in ms while 1,000 followers start, on a warm node; the runs were not alternated.
+
+| | Small table | Large table, once it is there |
+|---|---|---|
+| As it is | 108, 116, 118 | 196, 127 |
+| With the patch | 91, 96, 158, 85 | 204, 291 |
+
+The patch gains nothing that these runs can show, so it stays an experiment, and **100 ms is missed**. Without any start the p99 is 45 to 65 ms. Both nodes shared three cores, and one thread read all 1,000 sockets, so a run on more cores must come before another design.
+Lookups' p99 was 6 to 8 ms meanwhile, which is over their guard. On a node that had just started, loading took 16 s, and the small table's p99 was 197 ms.
+
 ## Readings of the contract
 
 - An upload that makes the table shows as one `replace` with `rows=true`, since its columns don't "stay", and the reader must learn them. So does one that only reorders columns, or whose previous version has expired.

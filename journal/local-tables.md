@@ -1,6 +1,6 @@
 # Tables in the client's process
 
-Written by a model, on a machine that eight others were loading. [Following](following.md) has the nodes' side.
+Written by a model, on a machine that eight others were loading. [Following](following.md) has the nodes' side. [The enricher](enricher.md) has later figures beside Hollow, and [the folder is now partly synced](bugs/local-folder-keeps-erased-rows.md).
 
 ## The store
 
@@ -44,11 +44,11 @@ The profile is flat. Its largest parts are finding each query's table by two str
 
 ## Under faults
 
-A trial checker with a local client, which is not in the repository yet, ran six faults on three nodes, among them the kill of all. Of the local client's 4,649 answers, 3,289 came from its tables, 165 of them stale, and none was wrong. My own time limit cut that run off before its final reads.
+A trial checker with a local client, since replaced by a real process, ran six faults on three nodes, among them the kill of all. Of the local client's 4,649 answers, 3,289 came from its tables, 165 of them stale, and none was wrong. My own time limit cut that run off before its final reads.
 
 ## What is left
 
 - With local tables, a lookup that needs the network fails after about 35 ms in which no node speaks. A cluster with one serving node that pauses so long fails such lookups.
 - A client that reaches only HTTP can't follow. What its folder has is erased by a drop, a revocation or the lease, but not by a purge.
-- The folder is not synced, so after a loss of power some tables are fetched again.
+- Tables' files are not synced, so after a loss of power some tables are fetched again.
 - The lease is counted on a clock that stands still while a machine is suspended.

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An enricher's lookups over the network. Every table has a row for any key but "absent", with the columns key and node. */
 class EnricherTest extends FakeCluster {
@@ -121,6 +124,39 @@ class EnricherTest extends FakeCluster {
             assertThat(enricher.enrich(new Event("acme", "k")).failure()).isPresent();
             return !lookups.isWorthWaiting(System.nanoTime());
         });
+    }
+
+    /** These copies can't be followed, so the table from the folder stays stale. */
+    @Test
+    void staleTableGoesOnAnsweringJustAfterAnOutage(@TempDir Path folder) throws IOException {
+        saveEmptyPrices(folder);
+        lookups = almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder));
+        http.close();
+        Enricher<Event> enricher = lookups.enricher(PLAN);
+
+        for (long outageMillis = 50; ; outageMillis *= 2) {
+            copies.forEach(FakeCopy::freeze);
+            await(() -> lookups.getAll(List.of(query("acme/hosts", "k"))).get(0).failure().isPresent() && lookups.isInOutage());
+            LockSupport.parkNanos(outageMillis * 1_000_000);
+            copies.forEach(FakeCopy::revive);
+            await(() -> !lookups.isInOutage());
+
+            Rows rows = enricher.enrich(new Event("acme", "absent")).answer("prices");
+
+            // Otherwise this machine has been slower than the outage was long.
+            if (lookups.isOutOrRecovering()) {
+                assertThat(List.of(rows.local(), rows.stale())).containsOnly(true);
+                return;
+            }
+        }
+    }
+
+    private static void saveEmptyPrices(Path folder) throws IOException {
+        LocalShape shape = LocalShape.of(List.of("key", "node"), Match.EXACT, List.of(0));
+        FolderFiles files = new FolderFiles(folder, "secret");
+        files.writeTable(PRICES, "cluster", ImageBuilder.ofWhole(shape, 0).build(1, shape), null, () -> true);
+        var saved = new FolderFiles.SavedTable(PRICES, 1, System.currentTimeMillis());
+        files.writeIndex(new FolderFiles.Index("cluster", LocalClock.FOREVER, List.of(saved), List.of()));
     }
 
     private Enricher<Event> enricher(EnrichmentPlan<Event> plan) {
