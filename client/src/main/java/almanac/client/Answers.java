@@ -67,8 +67,7 @@ final class Answers {
     int slotOf(String lookup, int event) {
         int step = indexOf(names, lookup);
         if (step < 0) {
-            throw new IllegalArgumentException(
-                    "The plan has no lookup named '" + lookup + "'. It has " + names + ".");
+            throw new IllegalArgumentException("The plan has no lookup named '" + lookup + "'. It has " + names + ".");
         }
         int slot = step * events + event;
         if (slot >= answered) {

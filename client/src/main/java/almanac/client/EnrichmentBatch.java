@@ -128,7 +128,14 @@ final class EnrichmentBatch<E> {
             String tenant = tenants[slot % tenants.length];
             TableName table = tables.nameOf(step, tenant);
             if (table == null) {
-                answers.fail(slot, Problem.of(0, "invalid_request", tenant == null ? "The event names no tenant." : "'" + tenant + "' is not a tenant's name."));
+                answers.fail(
+                        slot,
+                        Problem.of(
+                                0,
+                                "invalid_request",
+                                tenant == null
+                                        ? "The event names no tenant."
+                                        : "'" + tenant + "' is not a tenant's name."));
                 continue;
             }
             if (known[slot] == null) {

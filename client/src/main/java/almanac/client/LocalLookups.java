@@ -117,7 +117,13 @@ final class LocalLookups {
     }
 
     /** Gives those slots their images, and returns how many they are. */
-    private int admit(@Nullable KnownTable[] known, @Nullable LocalImage[] images, Answers answers, int from, int to, long nowMillis) {
+    private int admit(
+            @Nullable KnownTable[] known,
+            @Nullable LocalImage[] images,
+            Answers answers,
+            int from,
+            int to,
+            long nowMillis) {
         for (int slot = from; slot < to; slot++) {
             KnownTable table = known[slot];
             images[slot] = table == null || answers.keys[slot] == null ? null : table.local;
@@ -198,8 +204,7 @@ final class LocalLookups {
                 images[index] = null;
                 answers[index] = missingTable(query, table, nowMillis, expected);
                 keys += answers[index] == null ? 0 : query.keys().size();
-            } else if (hasVersion(image, query.minVersion(), table)
-                    && mayAnswer(image, query, nowMillis, expected)) {
+            } else if (hasVersion(image, query.minVersion(), table) && mayAnswer(image, query, nowMillis, expected)) {
                 table.saw(image.version);
                 keys += query.keys().size();
                 if (index % SAMPLE == sampled) {
@@ -253,8 +258,7 @@ final class LocalLookups {
     }
 
     /** Null unless the tenant's list shows that there is no such table. */
-    private @Nullable Rows missingTable(
-            Query query, @Nullable KnownTable known, long nowMillis, Network expected) {
+    private @Nullable Rows missingTable(Query query, @Nullable KnownTable known, long nowMillis, Network expected) {
         if (query.minVersion() != 0 || (known != null && known.seen() > 0)) {
             return null;
         }
@@ -344,8 +348,7 @@ final class LocalLookups {
             if (rows.isNoTable() && !rows.stale()) {
                 tables.noteMissing(some.get(index).table());
             }
-            Rows instead =
-                    hasFailed(rows) ? answerHere(new Query[] {some.get(index)}, Network.HAS_FAILED)[0] : null;
+            Rows instead = hasFailed(rows) ? answerHere(new Query[] {some.get(index)}, Network.HAS_FAILED)[0] : null;
             answered.accept(Objects.requireNonNullElse(instead, rows), places.get(index));
         });
     }

@@ -38,7 +38,9 @@ final class Segment {
         }
         return length == 0
                 ? 0
-                : (bytes[from] & 0xFF) << 16 | (bytes[from + length / 2] & 0xFF) << 8 | (bytes[from + length - 1] & 0xFF);
+                : (bytes[from] & 0xFF) << 16
+                        | (bytes[from + length / 2] & 0xFF) << 8
+                        | (bytes[from + length - 1] & 0xFF);
     }
 
     /** Sorts the records of an array's first bytes, whose keys differ, into buckets. */

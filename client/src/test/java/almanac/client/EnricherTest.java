@@ -136,7 +136,11 @@ class EnricherTest extends FakeCluster {
 
         for (long outageMillis = 50; ; outageMillis *= 2) {
             copies.forEach(FakeCopy::freeze);
-            await(() -> lookups.getAll(List.of(query("acme/hosts", "k"))).get(0).failure().isPresent() && lookups.isInOutage());
+            await(() -> lookups.getAll(List.of(query("acme/hosts", "k")))
+                            .get(0)
+                            .failure()
+                            .isPresent()
+                    && lookups.isInOutage());
             LockSupport.parkNanos(outageMillis * 1_000_000);
             copies.forEach(FakeCopy::revive);
             await(() -> !lookups.isInOutage());

@@ -226,6 +226,8 @@ final class FakeCopy implements AutoCloseable {
         } else if (words.equals(List.of("WAITMS", "0"))
                 || List.of("ANYORDER", "PING", "TIMEOUTMS").contains(words.get(0))) {
             return "+OK\r\n";
+        } else if (words.get(0).equals("FOLLOWINFO")) {
+            return "-UNAVAILABLE * It has no map yet.\r\n";
         } else if (!words.get(0).equals("LOOKUP")) {
             return "-UNAUTHORIZED no\r\n";
         }
