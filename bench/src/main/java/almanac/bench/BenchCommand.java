@@ -1,6 +1,7 @@
 package almanac.bench;
 
 import almanac.cli.Main;
+import almanac.server.node.HeapPages;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -29,6 +30,8 @@ import picocli.CommandLine.Command;
         })
 public final class BenchCommand {
     public static void main(String[] arguments) {
+        // Its own page faults would count as the cluster's latency.
+        HeapPages.touchAhead();
         Main.runAndExit(new CommandLine(new Main()).addSubcommand(new BenchCommand()), arguments);
     }
 }

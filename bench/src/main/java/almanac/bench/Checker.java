@@ -49,6 +49,14 @@ class Checker {
         model.findings.checked(keys.length);
     }
 
+    /** The answers to an MGET. */
+    void checkLabelled(Lookup[] parts, long[] versions, long[] rows) {
+        model.loadToCheck(parts);
+        for (int part = 0; part < parts.length; part++) {
+            checkLabelled(parts[part], versions[part], rows[part]);
+        }
+    }
+
     /** The answer for a lookup of one key by MGET, where an absent row has no version. */
     void checkLabelled(Lookup part, long version, long row) {
         if (row != Row.ABSENT) {

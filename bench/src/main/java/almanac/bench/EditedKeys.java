@@ -31,6 +31,21 @@ final class EditedKeys {
         }
     }
 
+    /** This and the next two are the steps of {@link #get}, for {@link TableModel#load}. */
+    int loadSize() {
+        return size;
+    }
+
+    int loadSlot(int key) {
+        @Nullable KeyHistory[] all = slots;
+        return all[firstSlot(key, all.length)] == null ? 0 : 1;
+    }
+
+    int loadHistory(int key) {
+        @Nullable KeyHistory[] all = slots;
+        return all[firstSlot(key, all.length)] instanceof KeyHistory history ? history.key : 0;
+    }
+
     /** For a key that has none yet. */
     void add(KeyHistory history) {
         if (4 * ++size > slots.length) {

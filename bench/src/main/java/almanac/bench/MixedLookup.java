@@ -1,5 +1,6 @@
 package almanac.bench;
 
+import java.util.Arrays;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 
@@ -20,8 +21,11 @@ record MixedLookup(Lookup[] parts, Lookup.Listener listener) {
             Lookup.Listener listener) {
         Lookup[] parts = new Lookup[keys];
         Lookup.Listener afterAll = Lookup.Listener.afterAll(keys, listener);
+        int[] drawn = new int[keys];
+        Arrays.setAll(drawn, _ -> tables.applyAsInt(random));
+        model.loadToAsk(drawn, copy);
         for (int part = 0; part < keys; part++) {
-            int table = tables.applyAsInt(random);
+            int table = drawn[part];
             int[] key = {model.dataset.keyToLookUp(table, random)};
             parts[part] = new Lookup(table, copy, key, 0, model.seenVersion(table, copy), afterAll);
         }

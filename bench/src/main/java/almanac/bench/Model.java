@@ -36,6 +36,36 @@ final class Model {
         return names[table];
     }
 
+    /**
+     * Brings into the processor's cache what it takes to ask a copy for these tables. In a loop that does nothing else the misses overlap.
+     * One after another they took longer than the node did to answer.
+     */
+    void loadToAsk(int[] wanted, int copy) {
+        long sum = 0;
+        for (int table : wanted) {
+            sum += seenVersion(table, copy) + dataset.rows(table) + names[table].length;
+        }
+        keep(sum);
+    }
+
+    /** The same for checking their answers. */
+    void loadToCheck(Lookup[] parts) {
+        long sum = 0;
+        for (int steps = 0; steps < TableModel.STEPS_TO_A_ROW; steps++) {
+            for (Lookup part : parts) {
+                sum += tables[part.table()].load(part.keys()[0], steps);
+            }
+        }
+        keep(sum);
+    }
+
+    /** The compiler would drop loads whose sum nobody uses. */
+    private static void keep(long sum) {
+        if (sum == Long.MIN_VALUE) {
+            Thread.onSpinWait();
+        }
+    }
+
     /** The highest version that this copy has answered with. */
     long seenVersion(int table, int copy) {
         return seenVersions.get(table * servingIds.size() + copy);

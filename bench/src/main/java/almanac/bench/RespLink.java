@@ -107,8 +107,8 @@ final class RespLink implements Link {
             if (!replies.next(lookup)) {
                 return false;
             }
-            for (int part = 0; replies.error() == null && part < lookup.parts().length; part++) {
-                checker.checkLabelled(lookup.parts()[part], replies.versions()[part], replies.rows()[part]);
+            if (replies.error() == null) {
+                checker.checkLabelled(lookup.parts(), replies.versions(), replies.rows());
             }
             return true;
         }

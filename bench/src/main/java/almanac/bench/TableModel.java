@@ -26,6 +26,9 @@ final class TableModel {
     /** An edit is kept for at least this long after it was overwritten, which is longer than the run waits for any answer. */
     static final int MEMORY_SECONDS = 600;
 
+    /** See {@link #load}. */
+    static final int STEPS_TO_A_ROW = 5;
+
     private static final long NO_UPLOAD = Long.MAX_VALUE;
 
     private record Upload(int file, long version) {}
@@ -206,6 +209,20 @@ final class TableModel {
             return history.isAbandoned ? FORGOTTEN : UNDECIDED;
         }
         return rowAt(key, history.newest, version);
+    }
+
+    /** Follows so many of the references that {@link #expected} will. The result means nothing. */
+    long load(int key, int steps) {
+        Upload[] all = uploads;
+        return switch (steps) {
+            case 0 -> explained;
+            case 1 -> all.length + edited.loadSize();
+            case 2 -> (all.length == 0 ? 0 : all[all.length - 1].file()) + edited.loadSlot(key);
+            case 3 -> edited.loadHistory(key);
+            default -> edited.get(key) instanceof KeyHistory history && history.newest instanceof Edit edit
+                    ? edit.version
+                    : 0;
+        };
     }
 
     private @Nullable Edit agedEdit(int key) {

@@ -45,12 +45,12 @@ final class AddressSpace {
     }
 
     /** Maps a file for reading, in the place of what is there, if it is still wanted once it is open. */
-    static void mapOver(long start, long bytes, Path file, BooleanSupplier isWanted) throws IOException {
+    static void mapOver(long start, long bytes, Path file, long offset, BooleanSupplier isWanted) throws IOException {
         try (Arena name = Arena.ofConfined()) {
             int descriptor = (int) require(Libc.call(OPEN, Libc.path(name, file), READ_ONLY));
             try {
                 if (isWanted.getAsBoolean()) {
-                    require(Libc.call(MMAP, start, bytes, READ, SHARED_AND_FIXED, descriptor, 0L));
+                    require(Libc.call(MMAP, start, bytes, READ, SHARED_AND_FIXED, descriptor, offset));
                 }
             } finally {
                 Libc.call(CLOSE, descriptor);

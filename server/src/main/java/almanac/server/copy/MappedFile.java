@@ -73,7 +73,7 @@ final class MappedFile {
     /** If the file has been released, or the disk has lost it, the copy stays. */
     synchronized void letGo() throws IOException {
         if (--holders == 0 && isCopy) {
-            AddressSpace.mapOver(bytes.address(), bytes.byteSize(), path, () -> hasItsName);
+            AddressSpace.mapOver(bytes.address(), bytes.byteSize(), path, 0, () -> hasItsName);
             Advice.RANDOM.give(bytes);
             setCopy(!hasItsName);
         }

@@ -14,7 +14,7 @@ import java.nio.file.Path;
  * Gives a RAM disk's files the huge pages that a disk's cache gets by itself. They take a third of the time to fill, and
  * spare lookups their TLB misses. See journal/main-job.md.
  */
-final class RamDisk {
+public final class RamDisk {
     private RamDisk() {}
 
     static boolean is(FileStore disk) {
@@ -39,12 +39,29 @@ final class RamDisk {
         }
     }
 
+    /** Gives pages to a range of a file that may be in use, and huge ones if it can. The range must consist of whole huge pages. */
+    public static void joinPages(Path path, long offset, long bytes) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment range = map(path, offset, bytes, arena);
+            for (long at = 0; at < bytes; at += HUGE_PAGE_BYTES) {
+                var _ = Advice.POPULATE_TO_READ.give(range, at, 1);
+            }
+            if (!Advice.COLLAPSE.give(range, 0, bytes)) {
+                var _ = Advice.POPULATE_TO_READ.give(range, 0, bytes);
+            }
+        }
+    }
+
+    static MemorySegment map(Path path, long bytes, Arena arena) throws IOException {
+        return map(path, 0, bytes, arena);
+    }
+
     /** To read, at the start of a huge page, which Java can't ask for. */
     @SuppressWarnings("restricted")
-    static MemorySegment map(Path path, long bytes, Arena arena) throws IOException {
+    private static MemorySegment map(Path path, long offset, long bytes, Arena arena) throws IOException {
         long start = AddressSpace.reserve(bytes, 0, false);
         try {
-            AddressSpace.mapOver(start, bytes, path, () -> true);
+            AddressSpace.mapOver(start, bytes, path, offset, () -> true);
         } catch (IOException e) {
             AddressSpace.unmap(start, bytes);
             throw e;

@@ -1,14 +1,13 @@
 package almanac.server.node;
 
+import almanac.server.copy.RamDisk;
 import almanac.server.disk.Threads;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 import java.lang.management.MemoryUsage;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -18,11 +17,11 @@ import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
- * Touches the pages that ZGC's heap is about to grow into. On a virtual machine a fresh page can cost 15 µs, which would fall
- * on the threads of edits and lookups. The heap is a file in memory that grows from its start, and reading a page of that file
- * is enough. See journal/bulk-cores.md. One thread at a time.
+ * Gives ZGC's heap huge pages, a little ahead of its use. On a virtual machine a fresh page can cost 15 µs, which would fall on the
+ * threads of edits and lookups, and with small pages most of their cache misses are misses of the TLB too. The heap is a file in
+ * memory that is used from its start, to which Linux by default gives no huge pages. See journal/huge-heaps.md. One thread at a time.
  */
-final class HeapPages {
+public final class HeapPages {
     private static final long LOOK_MILLIS = 250;
 
     /** It stays ahead by what the node allocates in so many looks. Pages that the heap never reaches can't be given back. */
@@ -41,7 +40,7 @@ final class HeapPages {
     }
 
     /** Does nothing under another collector. */
-    static void touchAhead() {
+    public static void touchAhead() {
         fileOfHeap().ifPresent(file -> {
             ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
             MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
@@ -61,15 +60,13 @@ final class HeapPages {
     long look(long allocated, MemoryUsage usage, long goal) {
         long committed = usage.getCommitted();
         // The collector may have given pages back.
-        long from = committed < committedBytes ? committed : Math.max(committed, touchedBytes);
-        long to = Math.min(goal, usage.getUsed() + LOOKS_AHEAD * (allocated - allocatedBytes));
+        long from = committed < committedBytes ? Math.min(committed & -STEP_BYTES, touchedBytes) : touchedBytes;
+        long to = Math.min(Math.min(goal, usage.getMax()), usage.getUsed() + LOOKS_AHEAD * (allocated - allocatedBytes));
         allocatedBytes = allocated;
         committedBytes = committed;
         for (touchedBytes = from; touchedBytes + STEP_BYTES <= to; touchedBytes += STEP_BYTES) {
-            try (FileChannel file = FileChannel.open(heap);
-                    Arena arena = Arena.ofConfined()) {
-                file.map(FileChannel.MapMode.READ_ONLY, touchedBytes, STEP_BYTES, arena)
-                        .load();
+            try {
+                RamDisk.joinPages(heap, touchedBytes, STEP_BYTES);
             } catch (IOException e) {
                 LoggerFactory.getLogger(HeapPages.class).debug("The heap grows into fresh pages", e);
                 break;

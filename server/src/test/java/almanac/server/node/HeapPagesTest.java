@@ -25,14 +25,15 @@ class HeapPagesTest {
     }
 
     @Test
-    void nothingIsTouchedForAnIdleNodeOrForAHeapThatHasRoom() {
-        assertThat(touched(0, 64, 64, MOST)).isZero();
-        assertThat(touched(8, 16, 64, MOST)).isZero();
+    void nothingBeyondWhatIsInUseIsTouchedForAnIdleNodeOrForAHeapThatHasRoom() {
+        assertThat(touched(0, 64, 128, MOST)).isEqualTo(64);
+        assertThat(touched(0, 64, 128, MOST)).isZero();
+        assertThat(touched(8, 16, 128, MOST)).isZero();
     }
 
     @Test
     void eachPageAheadOfAGrowingHeapIsTouchedOnceAndNoneBeyondItsGoal() {
-        assertThat(touched(8, 56, 64, MOST)).isEqualTo(16);
+        assertThat(touched(8, 56, 64, MOST)).isEqualTo(64 + 16);
         assertThat(touched(8, 64, 64, MOST)).isEqualTo(8);
         assertThat(touched(80, 80, 80, 104)).isEqualTo(16);
         assertThat(touched(80, 104, 104, 104)).isZero();
@@ -40,13 +41,13 @@ class HeapPagesTest {
 
     @Test
     void pagesThatTheCollectorGaveBackAreTouchedAgain() {
-        assertThat(touched(8, 128, 128, MOST)).isEqualTo(24);
+        assertThat(touched(8, 128, 128, MOST)).isEqualTo(128 + 24);
         assertThat(touched(8, 32, 32, MOST)).isEqualTo(24);
     }
 
     @Test
     void itStopsAtTheEndOfTheHeap() {
-        assertThat(touched(80, 248, 248, 2 * MOST)).isEqualTo(8);
+        assertThat(touched(80, 248, 248, 2 * MOST)).isEqualTo(MOST);
     }
 
     /** All in MiB. */
