@@ -16,49 +16,91 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets other threads wait a short while for a copy's next versions. A lookup that follows an edit nearly always comes before the
- * edit has reached the copy. Waking the engine's thread only for a task to go to sleep there costs more than the lookup.
+ * Lets other threads wait for a copy's next versions. A lookup that follows an edit nearly always comes before the edit has reached the
+ * copy. Waking the engine's thread only for a task to go to sleep there costs more than the lookup.
+ *
+ * <p>A copy that is merely in the queue of a busy node is waited for longer than one that is held up. Asking other copies would take the
+ * very thread that is behind. And their answer raises this node's floor, so that all later lookups of the table would be forwarded too, and
+ * the node would never catch up. See journal/ten-times-the-load.md.
  */
 public final class AwaitedVersions {
     /** Enough for an edit to arrive, unless something is wrong. */
     public static final long MILLIS = 100;
 
-    private record Waiter(Copy copy, long version, long untilMillis, CompletableFuture<Boolean> ended) {}
+    /** The node counts as applying commits for so long after its last. */
+    private static final long PROGRESS_MILLIS = 250;
+
+    private static final class Waiter {
+        final Copy copy;
+        final long version;
+        final long lastMillis;
+        final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+        long untilMillis;
+
+        Waiter(Copy copy, long version, long lastMillis) {
+            this.copy = copy;
+            this.version = version;
+            this.lastMillis = lastMillis;
+        }
+    }
 
     private final Scheduler scheduler;
-    /** Both in the order of arrival, which is that of the deadlines. */
+    /** Both in the order of the deadlines. */
     private final SequencedSet<Waiter> all = new LinkedHashSet<>();
 
     private final Map<Copy, Deque<Waiter>> byCopy = new HashMap<>();
     private boolean isTimed;
+    private volatile long progressUntilMillis = Long.MIN_VALUE;
 
     AwaitedVersions(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
-    /** Completes once the copy is no longer short of the version, or after {@link #MILLIS}. Null if it isn't short now. Any thread. */
-    synchronized @Nullable CompletableFuture<Boolean> whileShortOf(Copy copy, long version) {
-        if (!isShortOf(copy, version)) {
+    /**
+     * Completes once the copy is no longer short of the version, nor of the node's floor. Or else after {@link #MILLIS}, or after up to
+     * {@code mostMillis} while the copy is on its way. Null if there is nothing to wait for. Any thread.
+     */
+    @Nullable
+    CompletableFuture<Boolean> whileShortOf(Copy copy, long version, long mostMillis) {
+        long floor = copy.relayedVersion();
+        long wanted = isShortOf(copy, floor) && isOnItsWay(copy) ? Math.max(version, floor) : version;
+        return isShortOf(copy, wanted) ? add(new Waiter(copy, wanted, scheduler.monotonicMillis() + mostMillis)) : null;
+    }
+
+    private synchronized @Nullable CompletableFuture<Boolean> add(Waiter waiter) {
+        if (!isShortOf(waiter.copy, waiter.version)) {
             return null;
         }
-        Waiter waiter = new Waiter(copy, version, scheduler.monotonicMillis() + MILLIS, new CompletableFuture<>());
-        all.add(waiter);
-        byCopy.computeIfAbsent(copy, _ -> new ArrayDeque<>(2)).add(waiter);
+        enqueue(waiter);
         if (!isTimed) {
             isTimed = true;
             scheduler.start("end waits for versions", this::endOverdue);
         }
-        return waiter.ended();
+        return waiter.ended;
+    }
+
+    private void enqueue(Waiter waiter) {
+        waiter.untilMillis = scheduler.monotonicMillis() + MILLIS;
+        all.add(waiter);
+        byCopy.computeIfAbsent(waiter.copy, _ -> new ArrayDeque<>(2)).add(waiter);
     }
 
     /** Call it after the copy has got another view. */
     synchronized void published(Copy copy) {
+        progressUntilMillis = scheduler.monotonicMillis() + PROGRESS_MILLIS;
         Deque<Waiter> waiters = byCopy.get(copy);
         if (waiters != null) {
             List<Waiter> reached = new ArrayList<>();
-            waiters.removeIf(waiter -> !isShortOf(copy, waiter.version()) && reached.add(waiter));
-            reached.forEach(waiter -> end(waiter, waiters));
+            waiters.removeIf(waiter -> !isShortOf(copy, waiter.version) && reached.add(waiter));
+            for (Waiter waiter : reached) {
+                remove(waiter, waiters);
+                waiter.ended.complete(true);
+            }
         }
+    }
+
+    private boolean isOnItsWay(Copy copy) {
+        return !copy.isHeldUp && scheduler.monotonicMillis() < progressUntilMillis;
     }
 
     private void endOverdue() {
@@ -69,24 +111,30 @@ public final class AwaitedVersions {
 
     /** Returns the time until the next is due, or 0 if none waits. */
     private synchronized long endOverdueNow() {
-        while (!all.isEmpty()) {
-            long leftMillis = all.getFirst().untilMillis() - scheduler.monotonicMillis();
-            if (leftMillis > 0) {
-                return leftMillis;
+        for (long nowMillis = scheduler.monotonicMillis(); !all.isEmpty(); ) {
+            Waiter first = all.getFirst();
+            if (first.untilMillis > nowMillis) {
+                return first.untilMillis - nowMillis;
             }
-            Deque<Waiter> waiters = requireNonNull(byCopy.get(all.getFirst().copy()));
-            end(waiters.removeFirst(), waiters);
+            Deque<Waiter> waiters = requireNonNull(byCopy.get(first.copy));
+            remove(waiters.removeFirst(), waiters);
+            if (nowMillis + MILLIS <= first.lastMillis
+                    && isOnItsWay(first.copy)
+                    && isShortOf(first.copy, first.version)) {
+                enqueue(first);
+            } else {
+                first.ended.complete(true);
+            }
         }
         isTimed = false;
         return 0;
     }
 
-    private void end(Waiter waiter, Deque<Waiter> othersOfItsCopy) {
+    private void remove(Waiter waiter, Deque<Waiter> othersOfItsCopy) {
         all.remove(waiter);
         if (othersOfItsCopy.isEmpty()) {
-            byCopy.remove(waiter.copy(), othersOfItsCopy);
+            byCopy.remove(waiter.copy, othersOfItsCopy);
         }
-        waiter.ended().complete(true);
     }
 
     private static boolean isShortOf(Copy copy, long version) {

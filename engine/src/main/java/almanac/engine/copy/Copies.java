@@ -298,9 +298,9 @@ public final class Copies {
     }
 
     /** As {@link AwaitedVersions#whileShortOf}. What follows it must be quick. Any thread. */
-    public @Nullable CompletableFuture<Boolean> whileShortOf(TableName name, long version) {
-        Copy copy = version == 0 ? null : copies.get(name);
-        return copy == null ? null : awaited.whileShortOf(copy, version);
+    public @Nullable CompletableFuture<Boolean> whileShortOf(TableName name, long version, long mostMillis) {
+        Copy copy = copies.get(name);
+        return copy == null ? null : awaited.whileShortOf(copy, version, mostMillis);
     }
 
     /** Reads a copy's present view at length, on other threads, while edits may bring the next. */

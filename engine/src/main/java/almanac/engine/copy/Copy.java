@@ -65,6 +65,9 @@ public final class Copy {
     @Nullable
     Setback setback;
 
+    /** Whether its load has failed, or waits for files of their own. Any thread reads it. */
+    volatile boolean isHeldUp;
+
     /** Whether other shards of its file are open, which its next load takes on even if the pointer hasn't moved. */
     boolean hasNewShare;
 
@@ -218,6 +221,7 @@ public final class Copy {
     /** Takes what a load has brought, and answers from it unless the copy was withdrawn meanwhile, or this node would go back. */
     void publish(CopyState.Loaded next) {
         setback = null;
+        isHeldUp = false;
         become(
                 state instanceof CopyState.Withdrawn || !floors.admit(this, next.generation())
                         ? new CopyState.Withdrawn(next)

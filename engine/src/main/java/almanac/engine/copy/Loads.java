@@ -133,6 +133,7 @@ final class Loads {
     private void noteFailure(Copy copy, RuntimeException failure) {
         Setback setback = Setback.after(copy.setback, failure, scheduler.monotonicMillis());
         copy.setback = setback;
+        copy.isHeldUp = true;
         // A failed load doesn't tell: the mirror may be behind the cleaner, or this node's own disk at fault.
         if (Damage.isLoss(failure) && copy.view() == null && !copy.isDamaged(0)) {
             Damage.Loss loss = damage.survey(copy.name);

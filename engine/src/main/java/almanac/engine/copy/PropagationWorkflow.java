@@ -128,7 +128,7 @@ final class PropagationWorkflow {
             OpenLayer kept = overlap.kept()[open.size()];
             if (kept == null) {
                 FileRef file = layer.files().files().getFirst();
-                byte[] bytes = layer.files().partitionBits() == 0 && openFiles.fitsOnHeap(file.length())
+                byte[] bytes = layer.files().partitionBits() == 0 && openFiles.editsFitOnHeap(file.length())
                         ? fromFresh(file)
                         : null;
                 if (bytes == null) {
@@ -192,7 +192,8 @@ final class PropagationWorkflow {
         IndexedRows rows;
         HeldBase base;
         try {
-            fetchAndVerify(layers, files);
+            copy.isHeldUp |= opening != null && !opening.isDone();
+            fetchAndVerify(layers, files, /* areEdits= */ planned.baseBytes() == null);
             rows = opening != null ? scheduler.await(opening) : set.isEmpty() ? null : heldRows;
             if (held != null && opening != null && !isSameSet && !stripes.isAll()) {
                 from.share()
@@ -307,7 +308,7 @@ final class PropagationWorkflow {
     }
 
     /** Adds the files that are not among those held. */
-    private void fetchAndVerify(List<Layer> layers, Map<FileRef, KeyedFile> files) {
+    private void fetchAndVerify(List<Layer> layers, Map<FileRef, KeyedFile> files, boolean areEdits) {
         List<FileRef> lacking = new ArrayList<>();
         for (Layer layer : layers) {
             for (FileRef file : layer.files().files()) {
@@ -316,7 +317,9 @@ final class PropagationWorkflow {
                 }
                 byte[] bytes = fromFresh(file);
                 if (bytes != null) {
-                    fetches.put(file, openFiles.keep(bytes));
+                    fetches.put(file, areEdits ? openFiles.keepEdits(bytes) : openFiles.keep(bytes));
+                } else if (areEdits && file.address() instanceof Address.Packed) {
+                    fetches.computeIfAbsent(file, openFiles::readEdits);
                 } else {
                     lacking.add(file);
                 }
@@ -327,7 +330,10 @@ final class PropagationWorkflow {
                     .plan(copy.name, lacking)
                     .forEach((file, route) -> fetches.computeIfAbsent(file, _ -> openFiles.acquire(file, route)));
         }
-        fetches.forEach((file, fetch) -> files.put(file, scheduler.await(fetch)));
+        fetches.forEach((file, fetch) -> {
+            copy.isHeldUp |= file.address() instanceof Address.Stored && !fetch.isDone();
+            files.put(file, scheduler.await(fetch));
+        });
     }
 
     private static Next next(

@@ -165,10 +165,12 @@ public final class Lookups {
         long arrivalMillis = node.nowMillis();
         CompletableFuture<Boolean> early = copies == null || lookup.waitMillis() < AwaitedVersions.MILLIS
                 ? null
-                : copies.whileShortOf(lookup.table(), lookup.minVersion());
+                : copies.whileShortOf(lookup.table(), lookup.minVersion(), lookup.waitMillis() / 2);
         return early == null
                 ? begin(lookup, allowance, arrivalMillis)
-                : early.thenCompose(_ -> afterWait(lookup, allowance, arrivalMillis));
+                : early.thenComposeAsync(
+                        _ -> afterWait(lookup, allowance, arrivalMillis),
+                        node.scheduler().callersLoop());
     }
 
     /** The version has nearly always come by now, and then a pass will do. */

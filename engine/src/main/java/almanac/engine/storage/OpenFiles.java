@@ -101,12 +101,30 @@ public final class OpenFiles {
                 : spill(bytes).thenApply(slot -> residences.create().addSpilled(slot));
     }
 
+    /** As {@link #read}, for a file that a commit of edits has brought. */
+    public CompletableFuture<KeyedFile> readEdits(FileRef file) {
+        return stored.readOnce(file, ObjectStore.Lane.PROMPT).thenCompose(this::keepEdits);
+    }
+
+    /** As {@link #keep}, for such a file. */
+    public CompletableFuture<KeyedFile> keepEdits(byte[] bytes) {
+        return editsFitOnHeap(bytes.length) ? CompletableFuture.completedFuture(KeyedFile.of(bytes)) : keep(bytes);
+    }
+
+    /**
+     * New edits get half a share more. Most are merged within seconds, so once tables had filled the share, nearly every commit
+     * would write to the disk. Any thread.
+     */
+    public boolean editsFitOnHeap(long bytes) {
+        return fitsOnHeap(bytes) || heldBytes + bytes <= heapShareBytes * 3 / 2;
+    }
+
     /** Loads that are under way aren't counted yet, so they may pass the share. Any thread. */
     public boolean fitsOnHeap(long bytes) {
         return bytes <= SPILL_BYTES || heldBytes + bytes <= heapShareBytes;
     }
 
-    /** Whether copies may take so much more for what can't go to the disk. That has a second share, which files leave free. */
+    /** Whether copies may take so much more for what can't go to the disk. That has a second share, of which files leave half or more. */
     public boolean fitsBesideFiles(long bytes) {
         return heldBytes + bytes <= 2 * heapShareBytes;
     }

@@ -12,16 +12,13 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Works out which cores bulk work leaves to everything else: none on a machine that does nothing else, and at most a third. It
+ * Works out which cores bulk work leaves to everything else: none on a machine that does nothing else, and at most half. It
  * goes by the time that threads of normal priority have had in any process, so the nodes of a machine agree without knowing
  * of each other. One thread at a time.
  */
 final class ReservedCores {
-    /** For each core's worth of that time. About as much again is spent in the kernel, and a queue is short only on a core that is half idle. */
-    private static final int CORES_PER_BUSY_CORE = 4;
-
-    /** The other threads run on the bulk cores too. With half of the cores kept, a replace was slower and its lookups no quicker. */
-    private static final int CORES_PER_RESERVED = 3;
+    /** For each core's worth of that time. A quarter as much again is spent in the kernel, and a queue is short only on a core that is half idle. */
+    private static final double CORES_PER_BUSY_CORE = 2.5;
 
     /** What is left of a peak at the next look. */
     private static final double DECAY = 0.7;
@@ -49,7 +46,7 @@ final class ReservedCores {
     List<Integer> othersAmong(List<Integer> allowed) throws IOException {
         busyCores = Math.max(measure(allowed), DECAY * busyCores);
         long reserved = canSpareAny(allowed.size())
-                ? Math.min(allowed.size() / CORES_PER_RESERVED, Math.round(CORES_PER_BUSY_CORE * busyCores))
+                ? Math.min(allowed.size() / 2, Math.round(CORES_PER_BUSY_CORE * busyCores))
                 : 0;
         // Two hardware threads of one core slow each other, so they go to the same side.
         return allowed.stream()

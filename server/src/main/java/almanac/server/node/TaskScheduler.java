@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -183,6 +184,11 @@ public final class TaskScheduler implements Scheduler {
         Future<?> scheduled = clock.schedule(() -> fired.complete(null), millis, TimeUnit.MILLISECONDS);
         fired.handle((_, _) -> scheduled.cancel(false));
         return fired;
+    }
+
+    @Override
+    public Executor callersLoop() {
+        return requireNonNullElse(currentLoop(), Scheduler.super.callersLoop());
     }
 
     @Override
