@@ -1,6 +1,7 @@
 package almanac.bench;
 
 import almanac.cli.Main;
+import almanac.server.node.HeapGoal;
 import almanac.server.node.HeapPages;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,7 +31,8 @@ import picocli.CommandLine.Command;
         })
 public final class BenchCommand {
     public static void main(String[] arguments) {
-        // Its own page faults would count as the cluster's latency.
+        // Its own page faults would count as the cluster's latency, and its heap would take a quarter of the memory.
+        HeapGoal.follow();
         HeapPages.touchAhead();
         Main.runAndExit(new CommandLine(new Main()).addSubcommand(new BenchCommand()), arguments);
     }

@@ -40,6 +40,26 @@ class CrowdedHeapTest {
         });
     }
 
+    @Test
+    void newEditsStayOnTheHeapThoughTablesHaveFilledItsShare() {
+        Scene.large(scene -> {
+            Machine holder = scene.cluster.machine("serve-1");
+            int number = 0;
+            for (; holder.disk.spilledBytes == 0; number++) {
+                scene.send(scene.upload(table(number), "", file(100, LONG)));
+            }
+            scene.outside.sleep(1000);
+            long spilledBytes = holder.disk.spilledBytes;
+
+            for (int edit = 0; edit < 100; edit++) {
+                scene.send(scene.edit(table(edit % number), Edit.Op.PUT, "new" + edit, "a=" + LONG.repeat(2)));
+            }
+            scene.outside.sleep(1000);
+
+            assertThat(holder.disk.spilledBytes).isEqualTo(spilledBytes);
+        });
+    }
+
     private static void assertSpilledAndServed(Scene scene, String... lines) {
         for (int number = 0; number < TABLES; number++) {
             scene.send(scene.upload(table(number), "", lines));

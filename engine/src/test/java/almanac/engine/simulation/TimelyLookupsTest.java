@@ -18,6 +18,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.lookup.Allowance;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
+import almanac.engine.protocol.Edit;
 import almanac.format.cells.Keys;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Test;
 
 /** What is asked of a table while some of its copies are loading, behind or gone. */
 class TimelyLookupsTest {
+    private static final TableName OTHER = new TableName("acme", "other");
+
     @Test
     void holderThatIsStillLoadingPassesLookupsOn() {
         Scene.largeForADay(scene -> {
@@ -114,6 +117,41 @@ class TimelyLookupsTest {
     }
 
     @Test
+    void copyThatIsLateOnANodeThatAppliesCommitsIsWaitedForAndNotPassedOver() {
+        Scene.largeForADay(scene -> {
+            Machine holder = scene.cluster.machine("serve-1");
+            Network.Hold read = holdNextCommitBesideOthers(scene, holder);
+            long version = scene.put("k0", "a=2");
+            CompletableFuture<Answer> answer = startLookUp(holder, version);
+            passWhileOthersCommit(scene, read, 700);
+            assertThat(answer).isNotDone();
+
+            read.release();
+
+            assertThat(scene.outside.await(answer).version()).isEqualTo(version);
+        });
+    }
+
+    @Test
+    void nodeThatHasForwardedForALateCopyDoesNotChaseTheOthersWhileItAppliesCommits() {
+        Scene.largeForADay(scene -> {
+            Machine holder = scene.cluster.machine("serve-1");
+            Network.Hold read = holdNextCommitBesideOthers(scene, holder);
+            long version = scene.put("k0", "a=2");
+            CompletableFuture<Answer> forwarded = startLookUp(holder, version);
+            passWhileOthersCommit(scene, read, Lookups.MAX_WAIT_MILLIS / 2 + 200);
+            assertThat(forwarded.getNow(null)).extracting(Answer::version).isEqualTo(version);
+
+            CompletableFuture<Answer> next = startLookUp(holder, 0);
+            passWhileOthersCommit(scene, read, 300);
+            assertThat(next).isNotDone();
+            read.release();
+
+            assertThat(scene.outside.await(next).version()).isEqualTo(version);
+        });
+    }
+
+    @Test
     void tokenOfAnUnknownTableIsRefusedInTimeWithoutThePointerService() {
         Scene.small(scene -> {
             scene.network.holdRequests(message -> message.to().equals(Network.POINTER));
@@ -188,6 +226,28 @@ class TimelyLookupsTest {
         long start = scene.cluster.world.nowMillis();
         assertRefused(ErrorCode.UNAVAILABLE, () -> lookUp(scene, machine, new TableName("acme", "new"), 7, waitMillis));
         assertThat(scene.cluster.world.nowMillis() - start).isLessThan(mostMillis);
+    }
+
+    private static Network.Hold holdNextCommitBesideOthers(Scene scene, Machine holder) {
+        scene.send(scene.upload(OTHER, "", file(2, "1")));
+        scene.replace("", file(2, "1"));
+        scene.outside.sleep(1000);
+        return scene.network.holdRequests(
+                starting("get").and(message -> message.from().equals(holder.id)));
+    }
+
+    private static void passWhileOthersCommit(Scene scene, Network.Hold read, long millis) {
+        long endMillis = scene.cluster.world.nowMillis() + millis;
+        scene.cluster.within(AwaitedVersions.MILLIS, "the commit is asked for", () -> read.count() > 0);
+        read.stop();
+        while (scene.cluster.world.nowMillis() < endMillis) {
+            scene.send(scene.edit(OTHER, Edit.Op.PUT, "k0", "a=" + scene.cluster.world.nowMillis()));
+        }
+    }
+
+    private static CompletableFuture<Answer> startLookUp(Machine machine, long minVersion) {
+        Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), minVersion, Lookups.MAX_WAIT_MILLIS);
+        return machine.serve(engine -> Readers.lookUp(engine, lookup));
     }
 
     private static void holdDownloads(Scene scene, Machine machine) {

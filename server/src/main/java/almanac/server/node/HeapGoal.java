@@ -13,14 +13,14 @@ import javax.management.NotificationEmitter;
  * that memory is the copies' page cache. Collecting by the clock would bound it too, but such a cycle takes all of the
  * collector's threads at once, and edits wait for that: see journal/edit-tail.md.
  */
-final class HeapGoal {
+public final class HeapGoal {
     private static final String OPTION = "SoftMaxHeapSize";
     private static final long MOST_ROOM_BYTES = 512 << 20;
 
     private HeapGoal() {}
 
     /** Does nothing under another collector, or if the operator has set the limit or a clock for young collections. */
-    static void follow() {
+    public static void follow() {
         HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         if (!Boolean.parseBoolean(options.getVMOption("UseZGC").getValue())
                 || options.getVMOption(OPTION).getOrigin() == VMOption.Origin.VM_CREATION

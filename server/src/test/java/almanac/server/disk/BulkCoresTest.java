@@ -80,12 +80,12 @@ class BulkCoresTest {
     }
 
     @Test
-    void aLightLoadGetsFewCoresAndNoLoadMoreThanAThird() throws IOException {
+    void aLightLoadGetsFewCoresAndNoLoadMoreThanHalf() throws IOException {
         pass(0, 0, 0, 0, 0, 0, 10, 15);
         assertThat(cores.get(PARSER)).isEqualTo(range(1, CORES));
 
         pass(100, 100, 100, 100, 100, 100, 100, 100);
-        assertThat(cores.get(PARSER)).isEqualTo(range(2, CORES));
+        assertThat(cores.get(PARSER)).isEqualTo(range(4, CORES));
         assertThat(cores.get(LOOP)).isEqualTo(allowed);
     }
 
@@ -93,7 +93,7 @@ class BulkCoresTest {
     void coresComeBackOnlyOnceTheLoadHasStayedAway() throws IOException {
         pass(100, 100);
         pass();
-        assertThat(cores.get(PARSER)).isEqualTo(range(2, CORES));
+        assertThat(cores.get(PARSER)).isEqualTo(range(4, CORES));
 
         for (int look = 0; look < 10; look++) {
             pass();
@@ -108,7 +108,7 @@ class BulkCoresTest {
         assertThat(cores.get(PARSER)).isEqualTo(allowed);
 
         pass(0, 100);
-        assertThat(cores.get(PARSER)).containsExactly(3, 5, 7);
+        assertThat(cores.get(PARSER)).containsExactly(5, 7);
 
         allowed = List.of(0, 1);
         pass(100, 100);
@@ -126,7 +126,7 @@ class BulkCoresTest {
         pass();
         pass(100);
 
-        assertThat(cores.get(PARSER)).containsExactlyInAnyOrder(1, 2, 3, 5, 6, 7);
+        assertThat(cores.get(PARSER)).containsExactlyInAnyOrder(2, 3, 5, 6, 7);
     }
 
     @Test
@@ -155,7 +155,7 @@ class BulkCoresTest {
         caller = 3;
         names.put(caller, "copy-download-1");
         bulk.join(10);
-        assertThat(cores.get(3)).isEqualTo(range(2, CORES));
+        assertThat(cores.get(3)).isEqualTo(range(3, CORES));
 
         bulk.leave();
         pass(100);
@@ -169,7 +169,7 @@ class BulkCoresTest {
         tick(100);
         bulk.look(true);
 
-        assertThat(cores.values()).containsOnly(range(2, CORES));
+        assertThat(cores.values()).containsOnly(range(3, CORES));
     }
 
     @Test
