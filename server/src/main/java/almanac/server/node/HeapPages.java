@@ -61,7 +61,8 @@ public final class HeapPages {
         long committed = usage.getCommitted();
         // The collector may have given pages back.
         long from = committed < committedBytes ? Math.min(committed & -STEP_BYTES, touchedBytes) : touchedBytes;
-        long to = Math.min(Math.min(goal, usage.getMax()), usage.getUsed() + LOOKS_AHEAD * (allocated - allocatedBytes));
+        long to =
+                Math.min(Math.min(goal, usage.getMax()), usage.getUsed() + LOOKS_AHEAD * (allocated - allocatedBytes));
         allocatedBytes = allocated;
         committedBytes = committed;
         for (touchedBytes = from; touchedBytes + STEP_BYTES <= to; touchedBytes += STEP_BYTES) {
