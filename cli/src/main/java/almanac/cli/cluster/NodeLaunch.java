@@ -26,6 +26,7 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
     private static final List<String> EVERY_NODE = List.of(
             // The engine's tasks are virtual threads, with a carrier for each scheduler. Failing that, all share one.
             "--add-opens=java.base/java.lang=ALL-UNNAMED",
+            "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
             "-Djdk.virtualThreadScheduler.parallelism=1",
             "-Djdk.virtualThreadScheduler.maxPoolSize=1",
             "-XX:+ExitOnOutOfMemoryError",

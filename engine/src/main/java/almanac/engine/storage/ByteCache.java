@@ -28,7 +28,7 @@ final class ByteCache {
     /** Each grows by itself, so that none pauses the node for long, and has its own lock. */
     private static final int TABLE_BITS = 6;
 
-    /** Each new entry has so many others looked at, to see whether they are idle. */
+    /** Each new entry has so many looked at, to see whether they are idle. Those of its own table come first, and need no other lock. */
     private static final int SWEPT = 4;
 
     private static final int SAMPLED = 8;
@@ -132,29 +132,34 @@ final class ByteCache {
         long part = partOf(file, page);
         long stamp = Math.max(lastStamp + ADDED, clockStamp());
         lastStamp = stamp;
+        int unswept;
         AddressTable table = tableOf(owner, place, part);
         synchronized (table) {
             remove(table, table.find(owner, place, part));
             table.add(owner, place, part, stamp | lasts, value);
+            unswept = SWEPT - dropIdle(table, SWEPT, stamp >> MILLIS_SHIFT);
+        }
+        for (int passed = 0; unswept > 0 && passed < tables.length; passed++) {
+            AddressTable other = nextTable();
+            synchronized (other) {
+                unswept -= other.equals(table) ? 0 : dropIdle(other, unswept, stamp >> MILLIS_SHIFT);
+            }
         }
         bytes.addAndGet(sizeOf(value));
-        dropIdle(stamp >> MILLIS_SHIFT);
         while (bytes.get() > capacityBytes && dropOldestOfSample()) {}
     }
 
-    private void dropIdle(long nowMillis) {
-        for (int left = SWEPT, passed = 0; left > 0 && passed < tables.length; passed++) {
-            AddressTable table = nextTable();
-            synchronized (table) {
-                for (int own = Math.min(left, table.size()); own > 0; own--, left--) {
-                    int slot = table.advanceHand();
-                    long stamp = table.stamp(slot);
-                    if ((stamp & LASTS) == 0 && nowMillis - (stamp >> MILLIS_SHIFT) > IDLE_MILLIS) {
-                        remove(table, slot);
-                    }
-                }
+    /** Returns at how many entries it has looked. */
+    private int dropIdle(AddressTable table, int most, long nowMillis) {
+        int count = Math.min(most, table.size());
+        for (int left = count; left > 0; left--) {
+            int slot = table.advanceHand();
+            long stamp = table.stamp(slot);
+            if ((stamp & LASTS) == 0 && nowMillis - (stamp >> MILLIS_SHIFT) > IDLE_MILLIS) {
+                remove(table, slot);
             }
         }
+        return count;
     }
 
     /** Returns whether it found any entry. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs tasks as virtual threads under one lock, which a task lets go of only while it waits. They have a single
- * {@linkplain Carriers carrier}, so the lock is never contended and a switch costs no system call. A partition is another
+ * {@linkplain Carrier carrier}, so the lock is never contended and a switch costs no system call. A partition is another
  * such scheduler, with the same timers and workers.
  */
 public final class TaskScheduler implements Scheduler {
@@ -40,7 +40,7 @@ public final class TaskScheduler implements Scheduler {
     private static final ScopedValue<AtomicLong> FAVOUR = ScopedValue.newInstance();
 
     private final ReentrantLock turn = new ReentrantLock();
-    private final ThreadFactory tasks;
+    private final Carrier carrier;
 
     /** The node's schedulers, the main one first. */
     private final List<TaskScheduler> family;
@@ -57,8 +57,7 @@ public final class TaskScheduler implements Scheduler {
     }
 
     public TaskScheduler(int workerThreads, ThreadFactory threads) {
-        tasks = Carriers.virtualThreadsOn(
-                Thread.ofPlatform().daemon().name("engine").factory());
+        carrier = Carrier.named("engine");
         family = new CopyOnWriteArrayList<>(List.of(this));
         troubles = new Troubles(this::monotonicMillis);
         timers = new ScheduledThreadPoolExecutor(
@@ -70,8 +69,7 @@ public final class TaskScheduler implements Scheduler {
     }
 
     private TaskScheduler(TaskScheduler main, String name) {
-        tasks = Carriers.virtualThreadsOn(
-                Thread.ofPlatform().daemon().name(name).factory());
+        carrier = Carrier.named(name);
         family = main.family;
         troubles = main.troubles;
         timers = main.timers;
@@ -112,8 +110,8 @@ public final class TaskScheduler implements Scheduler {
     public <T> CompletableFuture<T> spawn(Supplier<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
         AtomicLong favour = favour();
-        tasks.newThread(() -> {
-                    turn.lock();
+        carrier.virtualThreads().newThread(() -> {
+                    takeTurn();
                     try {
                         result.complete(
                                 favour == null
@@ -122,7 +120,7 @@ public final class TaskScheduler implements Scheduler {
                     } catch (RuntimeException | Error e) {
                         result.completeExceptionally(e);
                     } finally {
-                        turn.unlock();
+                        endTurn();
                     }
                 })
                 .start();
@@ -132,12 +130,12 @@ public final class TaskScheduler implements Scheduler {
     @Override
     public <T> T await(CompletableFuture<T> future) {
         if (!future.isDone()) {
-            ReentrantLock held = current().turn;
-            held.unlock();
+            TaskScheduler own = current();
+            own.endTurn();
             try {
                 future.handle((_, _) -> true).join();
             } finally {
-                held.lock();
+                own.takeTurn();
             }
         }
         try {
@@ -145,6 +143,16 @@ public final class TaskScheduler implements Scheduler {
         } catch (CompletionException e) {
             throw Scheduler.failureOf(e);
         }
+    }
+
+    private void takeTurn() {
+        turn.lock();
+        carrier.pin();
+    }
+
+    private void endTurn() {
+        turn.unlock();
+        carrier.unpin();
     }
 
     @Override
