@@ -12,6 +12,9 @@ class Checker {
     /** One late acknowledgement holds up the head of the queue, so all of it is looked through after so many more. */
     static final int SWEEP_EVERY = 500_000;
 
+    /** The lookups that are due meanwhile wait for these, and that would count as the cluster's latency. */
+    private static final int STEPS_AT_ONCE = 256;
+
     /** @param isLabelled false if it may be of that version or any later one */
     private record Answer(int table, int copy, int key, long version, long row, boolean isLabelled) {}
 
@@ -19,6 +22,7 @@ class Checker {
     private final Queue<Answer> waiting = new ArrayDeque<>();
     private final long[] oneRow = new long[1];
     private int addedSinceSweep;
+    private int leftToSweep;
 
     Checker(Model model) {
         this.model = model;
@@ -82,22 +86,28 @@ class Checker {
         }
     }
 
-    /** Checks the waiting answers whose acknowledgements have come. */
-    void catchUp() {
-        if (addedSinceSweep >= SWEEP_EVERY) {
-            for (int left = waiting.size(); left > 0; left--) {
+    /** Checks some of the waiting answers whose acknowledgements have come, and returns whether there may be more. */
+    boolean catchUp() {
+        if (addedSinceSweep >= SWEEP_EVERY && leftToSweep == 0) {
+            leftToSweep = waiting.size();
+        }
+        for (int step = 0; step < STEPS_AT_ONCE; step++) {
+            if (leftToSweep > 0) {
                 Answer answer = waiting.remove();
                 differs(answer, expected(answer));
+                addedSinceSweep = --leftToSweep == 0 ? 0 : addedSinceSweep;
+            } else if (!waiting.isEmpty() && expected(waiting.element()) != TableModel.UNDECIDED) {
+                judge(waiting.remove());
+            } else {
+                return false;
             }
-            addedSinceSweep = 0;
         }
-        while (!waiting.isEmpty() && expected(waiting.element()) != TableModel.UNDECIDED) {
-            judge(waiting.remove());
-        }
+        return true;
     }
 
     /** Call it once all writes have ended. */
     void finish() {
+        leftToSweep = 0;
         while (!waiting.isEmpty()) {
             judge(waiting.remove());
         }

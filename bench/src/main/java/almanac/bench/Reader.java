@@ -62,7 +62,15 @@ final class Reader {
                 Arrays.setAll(links[copy], _ -> new RespLink(loop, address, credentials, model, checker));
             }
         }
-        loop.scheduleWithFixedDelay(checker::catchUp, CATCH_UP_MILLIS, CATCH_UP_MILLIS, TimeUnit.MILLISECONDS);
+        loop.execute(this::keepChecking);
+    }
+
+    /** Between two timers the loop looks at its sockets. */
+    private void keepChecking() {
+        loop.schedule(
+                this::keepChecking,
+                checker.catchUp() ? 1 : TimeUnit.MILLISECONDS.toNanos(CATCH_UP_MILLIS),
+                TimeUnit.NANOSECONDS);
     }
 
     /** Takes the connections in turn, each for about a millisecond, so that lookups sent together can share a write. */

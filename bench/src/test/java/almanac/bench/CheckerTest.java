@@ -45,7 +45,7 @@ class CheckerTest {
         table.editSent(KEY);
         assertThat(violationsAfterNil()).isZero();
         table.editCommitted(KEY, EDITED, KeyHistory.WHOLE_ROW, 2, 0);
-        checker.catchUp();
+        catchUp();
         assertThat(model.findings.violations()).isOne();
     }
 
@@ -78,7 +78,7 @@ class CheckerTest {
         assertThat(violationsAfter(2, newRow)).isZero();
         assertThat(violationsAfter(2, oldRow)).isZero();
         table.uploadCommitted(1, 2);
-        checker.catchUp();
+        catchUp();
         assertThat(model.findings.violations()).isOne();
     }
 
@@ -90,7 +90,7 @@ class CheckerTest {
         assertThat(violationsAfter(2, EDITED)).isZero();
         assertThat(violationsAfter(2, oldRow)).isZero();
         table.editCommitted(KEY, EDITED, WHOLE_ROW, 2, 0);
-        checker.catchUp();
+        catchUp();
         assertThat(kept).singleElement().asString().contains("gave " + Row.describe(oldRow));
     }
 
@@ -193,7 +193,7 @@ class CheckerTest {
         answer(0, 0, 2, oldRow);
         table.editAbandoned(KEY + 1);
         table.editCommitted(KEY, EDITED, WHOLE_ROW, 2, 0);
-        checker.catchUp();
+        catchUp();
         assertThat(model.findings.violations()).isOne();
         assertThat(model.findings.uncheckedKeys()).isOne();
     }
@@ -207,10 +207,10 @@ class CheckerTest {
             answer(0, 0, 2, i == 7 ? oldRow : EDITED);
         }
         table.editCommitted(KEY, EDITED, WHOLE_ROW, 2, 0);
-        checker.catchUp();
+        catchUp();
         assertThat(kept).hasSize(1);
         table.editCommitted(KEY + 1, EDITED, WHOLE_ROW, 2, 0);
-        checker.catchUp();
+        catchUp();
         assertThat(kept).hasSize(2);
     }
 
@@ -223,6 +223,10 @@ class CheckerTest {
         assertThat(model.findings.violations()).isOne();
     }
 
+    private void catchUp() {
+        while (checker.catchUp()) {}
+    }
+
     private void put(long row, long version) {
         assertThat(table.editSent(KEY)).isTrue();
         table.editCommitted(KEY, row, WHOLE_ROW, version, 0);
@@ -230,14 +234,14 @@ class CheckerTest {
 
     private long violationsAfter(long version, long row) {
         answer(0, 0, version, row);
-        checker.catchUp();
+        catchUp();
         return model.findings.violations();
     }
 
     private long violationsAfterNil() {
         checker.checkLabelled(
                 new Lookup(HOT, 0, new int[] {KEY}, 0, model.seenVersion(HOT, 0), _ -> {}), 0, Row.ABSENT);
-        checker.catchUp();
+        catchUp();
         return model.findings.violations();
     }
 

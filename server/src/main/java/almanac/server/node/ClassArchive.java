@@ -156,7 +156,8 @@ public final class ClassArchive {
     /** Those that decide how objects are laid out, in which an archive and its user must agree. */
     private static List<String> layoutOptions(List<String> options) {
         return options.stream()
-                .filter(option -> option.matches("-Xmx.*|--enable-native-access.*|-XX:[+-]Use(\\w+GC|Comp\\w+)"))
+                .filter(option ->
+                        option.matches("-Xmx.*|--(enable-native-access|add-exports).*|-XX:[+-]Use(\\w+GC|Comp\\w+)"))
                 .toList();
     }
 

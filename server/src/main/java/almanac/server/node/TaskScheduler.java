@@ -110,7 +110,8 @@ public final class TaskScheduler implements Scheduler {
     public <T> CompletableFuture<T> spawn(Supplier<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
         AtomicLong favour = favour();
-        carrier.virtualThreads().newThread(() -> {
+        carrier.virtualThreads()
+                .newThread(() -> {
                     takeTurn();
                     try {
                         result.complete(

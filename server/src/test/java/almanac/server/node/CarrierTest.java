@@ -16,7 +16,9 @@ class CarrierTest {
 
         List<Boolean> seen = CompletableFuture.supplyAsync(
                         () -> {
-                            carrier.virtualThreads().newThread(() -> hasOtherRun.set(true)).start();
+                            carrier.virtualThreads()
+                                    .newThread(() -> hasOtherRun.set(true))
+                                    .start();
                             carrier.pin();
                             Thread.yield();
                             boolean whilePinned = hasOtherRun.get();
