@@ -42,10 +42,10 @@ class CrowdedHeapTest {
 
     @Test
     void newEditsStayOnTheHeapThoughTablesHaveFilledItsShare() {
-        Scene.large(scene -> {
+        Scene.small(scene -> {
             Machine holder = scene.cluster.machine("serve-1");
             int number = 0;
-            for (; holder.disk.spilledBytes == 0; number++) {
+            for (; number < TABLES && holder.disk.spilledBytes == 0; number++) {
                 scene.send(scene.upload(table(number), "", file(100, LONG)));
             }
             scene.outside.sleep(1000);
@@ -56,7 +56,7 @@ class CrowdedHeapTest {
             }
             scene.outside.sleep(1000);
 
-            assertThat(holder.disk.spilledBytes).isEqualTo(spilledBytes);
+            assertThat(holder.disk.spilledBytes).isPositive().isEqualTo(spilledBytes);
         });
     }
 
