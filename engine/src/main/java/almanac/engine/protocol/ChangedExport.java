@@ -160,7 +160,8 @@ public record ChangedExport(
                 null,
                 null,
                 MergedRows.NONE,
-                /* inReview= */ false);
+                /* inReview= */ false,
+                /* onlyColumns= */ false);
         Upload.State state = isDry ? Upload.State.ABORTED : Upload.State.COMMITTED;
         return new Outcome.Ended(upload.id(), state, upload.base(), result, null, digest, null, List.of());
     }

@@ -74,14 +74,12 @@ public final class ColumnChanges {
     /** Later changes stay. A column that is in the way of one that gets its name back takes a free name. */
     public static Columns afterUndoing(Table table, long upload) {
         ColumnHistory.Step step = table.lineage().columns().requestOf(upload);
-        if (step != null && step.version() < table.lineage().tenure().version()) {
-            throw UploadChecks.conflict(
-                    table,
-                    "The table has had a new file since that change of columns. To go back, restore version "
-                            + (step.version() - 1) + ".");
-        }
-        if (step == null || step.version() <= table.lineage().purgedAt()) {
+        if (step == null) {
             throw expired();
+        }
+        if (step.version() < table.lineage().tenure().version()
+                || step.version() <= table.lineage().purgedAt()) {
+            throw tooLateToUndo(table, step.version());
         }
         Map<Long, String> next = table.columns().names();
         Set<Long> others = new HashSet<>(next.keySet());
@@ -95,6 +93,16 @@ public final class ColumnChanges {
             throw UploadChecks.conflict(table, "That change of columns has been taken back already.");
         }
         return checked(table.columns().showing(withFreeNames(next, others)));
+    }
+
+    /** The refusal to undo the change that made a version, which a new file, a purge or many changes have followed. */
+    public static AlmanacException tooLateToUndo(Table table, long version) {
+        return version < table.lineage().tenure().version()
+                ? UploadChecks.conflict(
+                        table,
+                        "The table has had a new file since that change of columns. To go back, restore version "
+                                + (version - 1) + ".")
+                : expired();
     }
 
     /** What the history shows of a step. */

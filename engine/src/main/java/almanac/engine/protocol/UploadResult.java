@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param rebasedMerges how many later ones were put into its file
  * @param first null unless it is a repeat. Then the upload that brought its file, or 0 if that is not known
  * @param unsure null unless it is an undo that has such keys
+ * @param onlyColumns whether it is a change of columns, or the undo of one
  */
 public record UploadResult(
         long upload,
@@ -47,7 +48,8 @@ public record UploadResult(
         @Nullable Long first,
         @Nullable UnsureKeys unsure,
         MergedRows mergedRows,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inReview) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inReview,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onlyColumns) {
     /** A result of 0.3.0 counts no merged rows. */
     public UploadResult {
         mergedRows = Objects.requireNonNullElse(mergedRows, MergedRows.NONE);
@@ -78,7 +80,8 @@ public record UploadResult(
                 work.isRepeat() && preview == null ? history.firstSending(before) : null,
                 unsure.first().isEmpty() ? null : unsure,
                 replacement.mergedRows(),
-                upload.awaitsApproval());
+                upload.awaitsApproval(),
+                /* onlyColumns= */ false);
     }
 
     /** Of the change of columns that has made this table. */
@@ -101,7 +104,8 @@ public record UploadResult(
                 null,
                 null,
                 MergedRows.NONE,
-                false);
+                /* inReview= */ false,
+                /* onlyColumns= */ true);
     }
 
     /** A replace counts its file as it was sent, without merges. */
@@ -131,7 +135,8 @@ public record UploadResult(
                 first,
                 null,
                 mergedRows,
-                inReview);
+                inReview,
+                onlyColumns);
     }
 
     public Outcome.Ended end(Upload.State state, Prepared work, @Nullable String digest) {

@@ -220,6 +220,11 @@ public final class Uploads {
             throw ErrorCode.CONFLICT.because("Only a committed upload can be undone.");
         }
         UploadResult result = requireNonNull(status.end()).orThrow();
+        if (result.onlyColumns()) {
+            // The table's history of columns no longer has it.
+            Table now = node.table(table);
+            throw now.exists() ? ColumnChanges.tooLateToUndo(now, result.version()) : table.notFound();
+        }
         if (result.mode() == RuleOptions.Mode.EDITS && FileChanges.NONE.equals(result.changes())) {
             throw ErrorCode.CONFLICT.because("That upload changed nothing, so there is nothing to undo.");
         }

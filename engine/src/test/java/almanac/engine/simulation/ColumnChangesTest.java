@@ -180,6 +180,26 @@ class ColumnChangesTest {
     }
 
     @Test
+    void changeThatTheTableHasForgottenIsNotUndoneLikeAFile() {
+        play(scene -> {
+            scene.replace("", "id,a", "k,1");
+            UploadResult first = add(scene, "b");
+            List<String> names =
+                    IntStream.range(0, 256).mapToObj(each -> "c" + each).toList();
+            for (int round = 0; round < 2; round++) {
+                change(scene, ColumnChange.adding(names));
+                change(scene, new ColumnChange(List.of(), names, List.of()));
+            }
+
+            assertRefused(ErrorCode.VERSION_EXPIRED, () -> scene.undo(first));
+            scene.drop();
+            assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> scene.undo(first));
+            scene.replace("", "id,a", "k,1");
+            assertRefused(ErrorCode.CONFLICT, () -> scene.undo(first));
+        });
+    }
+
+    @Test
     void undoKeepsAnAddedColumnThatHasTakenAnOldName() {
         play(scene -> {
             scene.replace("", "id,a", "k,1");
