@@ -22,6 +22,20 @@ that very file to wait, to read it, and to make it live at once. A review may wa
 The price of the fourth choice is that an approval takes longer with many standing edits: about a quarter of a second for each million on 32 cores
 ([aged tables](aged-tables.md)). So a table with more than about 6M of them misses the 2 s.
 
+## Figures
+
+Three reviews in a row of 40M rows (1.1 GB), all changed, with one edit made during each. Six nodes, two of them serving, shared six cores and a RAM disk. 300M rows were not tried.
+
+| Step | Seconds |
+|---|---|
+| The table's first load, for comparison | 4.6 |
+| Until `in_review` | 28.8, 24.5, 24.6 |
+| A lookup of two keys | 0.011 to 0.059 |
+| The approval's reply | 0.075, 0.059, 0.055 |
+| Until both copies had answered at that version, with the script's own starts of `curl` and Python | 0.44, 0.36, 0.36 |
+
+The wait for `in_review` is long because its counts are exact: it compares both files row by row, as a dry run does. I didn't profile it.
+
 ## Where the contract was silent
 
 - A review passes `max_changed_percent`, since its approval would. `max_removed_percent` still refuses it.
