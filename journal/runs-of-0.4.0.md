@@ -31,7 +31,7 @@ The time for a row leaves out the load, at the rate that the same run had outsid
 ## Refusals in the warm-up
 
 Three of the five new runs refused lookups as too many during the 30 s of warm-up: 7,607, 96 and 12,956, those that follow edits included. No run of 0.3.0 did, and none did while it was measured.
-It isn't traced. The likely cause is that the whole load arrives at once on cold code, and that [the admission](one-admission.md) takes the backlog for a surge, where 0.3.0 let it wait.
+The admission took the backlog of cold code for a surge, where 0.3.0 let it wait. That has since been [traced and fixed](surges.md#cold-code-is-no-surge).
 
 ## Where the time now is
 

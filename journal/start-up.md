@@ -1,6 +1,6 @@
 # Starting sooner
 
-A model designed and measured this, and wrote this file.
+A model designed and measured this, and wrote this file. [blackout.md](blackout.md) has later figures.
 
 ## The problem
 

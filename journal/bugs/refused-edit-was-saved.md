@@ -35,5 +35,6 @@ One flag for each write at its committer. A write that first went to a committer
 
 ## Test
 
-`OpenAttemptsTest`. The third and the fifth place have no test of their own.
+`OpenAttemptsTest`, six of whose seven cases fail without the fix. The third and the fifth place have no test of their own.
 The checker now takes a write to begin with its first attempt that didn't get 429. Its `surge` freezes a committer, and looks up every edit that was refused. `bench overload --edits --committers 2 --freeze commit-2` does the same.
+Neither caught the bug when it was put back, in five surges of the checker with 5.7 million refusals and two runs of the benchmark. Their refusals probably all came from the admission, while the bug needs a committer without memory at the moment that a write is passed on.

@@ -21,7 +21,7 @@ The committer took three times the fastest quiet edit for slow, and compared the
 
 ## Cost
 
-Not measured. The tester's script has not been run since, so the fix is shown only in a model of the committer.
+None that was seen. In one run of the tester's script, the busy tenant made 2,652 edits a second alone and 2,748 beside the quiet one, whose edits took 40 and 39 ms.
 
 ## Test
 
