@@ -52,6 +52,19 @@ record ZoneRisks(
 
     private List<String> risks(String zone) {
         List<String> risks = new ArrayList<>();
+        if (!cluster.remoteZones().has(zone)) {
+            addRolesRisks(zone, risks);
+        }
+        long tables = exposure == null ? 0 : exposure.tablesOnlyIn().getOrDefault(zone, 0L);
+        if (exposure == null) {
+            risks.add("No node could say where the copies are.");
+        } else if (tables > 0) {
+            risks.add("Tables without a ready copy outside it: " + tables + ".");
+        }
+        return risks;
+    }
+
+    private void addRolesRisks(String zone, List<String> risks) {
         if (left(cluster.voters(), zone).size() <= cluster.voters().size() / 2) {
             risks.add("No majority of the pointer nodes is ready outside it, so writes would stop.");
         }
@@ -63,13 +76,6 @@ record ZoneRisks(
                 risks.add("No node with the role " + role.label() + " is ready outside it.");
             }
         }
-        long tables = exposure == null ? 0 : exposure.tablesOnlyIn().getOrDefault(zone, 0L);
-        if (exposure == null) {
-            risks.add("No node could say where the copies are.");
-        } else if (tables > 0) {
-            risks.add("Tables without a ready copy outside it: " + tables + ".");
-        }
-        return risks;
     }
 
     private void addStoreRisk(Set<String> left, List<String> risks) {
