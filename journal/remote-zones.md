@@ -99,6 +99,16 @@ In `hard.py`, one node was ready again 4.9 s after its kill, and all three toget
 
 The first form let the zone count again as soon as one node answered. That node then got the copy of its neighbour, which was a second later. The zone now stays apart until all are back, or the rest count as lost.
 
+## Farther away
+
+With TLS, 300 ms, 50 Mbit/s and 0.5% loss (`farther.py`), the remote nodes never became ready. A call to the pointer service had 500 ms to get its connection, and TCP and TLS take two round trips.
+A remote node now allows four times as long for that, and for its first look at the store's marks. It was then ready in 16 s. Edits showed in 284 ms at the median, a file of 38 MB crossed once, and the zone caught up 3 s after a cut.
+
+## Under the checker
+
+`checked.py` ran the checker's whole workload, with the Java client and local tables, through three cuts and a restart in one. No promise broke, in 20,189 lookups. `OWN_SIDE` at first counted the client library's answers, which name no node.
+The simulation played 46 seeds with a remote zone. In `hard.py`, full remote disks refused no upload, showed in the status, and fetched nothing until they had room.
+
 ## Not done
 
 - A small file that is not in a recent pack crosses once for each remote copy.

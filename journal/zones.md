@@ -1,5 +1,7 @@
 # Zones, and stopping behind a balancer
 
+[Staying in the zone, and remote zones](remote-zones.md) came later.
+
 **Problem.** With one zone of three lost, some tables had no copy and 3 uploads of 20 failed, since nothing knew which nodes fail together.
 Behind HAProxy a planned stop cost 8 or 9 requests. [The guide](../docs/run/install.md) has what was built.
 

@@ -82,7 +82,7 @@ public final class Witnesses {
     /** Null without an answer in time. Fails with a {@link Refusal} if the node can't work with this one. */
     CompletableFuture<@Nullable Testimony> call(NodeConfig node, String verb, @Nullable Point point) {
 
-        return send(node, verb, point == null ? new byte[0] : point.toBytes(), ASK_MILLIS);
+        return send(node, verb, point == null ? new byte[0] : point.toBytes(), network.allowing(ASK_MILLIS));
     }
 
     /** The same, for a caller that goes on once a majority has answered, and so can afford to wait for slow nodes. */

@@ -51,6 +51,10 @@ public final class PeerNetwork {
     private static final String MARKED_HEADER = "almanac-store-was-marked";
 
     static final int CONNECT_MILLIS = 1000;
+
+    /** With TLS, a first call takes three round trips, and one between continents takes up to 300 ms. */
+    private static final int REMOTE_FACTOR = 4;
+
     private static final Duration CLOSING = Duration.ofSeconds(5);
 
     /** The first is sent, and all are accepted. */
@@ -68,6 +72,7 @@ public final class PeerNetwork {
     private final BulkLinks copyLinks = new BulkLinks(LinkPace::betweenCopies);
     private final Addresses addresses;
     private final Downloader downloader;
+    private volatile boolean isRemote;
     private volatile Set<String> otherHosts = Set.of();
 
     /** A network without TLS, whatever the cluster uses. For tests. */
@@ -89,10 +94,16 @@ public final class PeerNetwork {
 
     /** Takes in other members. */
     public void learn(ClusterConfig cluster, NodeConfig self) {
+        isRemote = cluster.remoteZones().has(self.zoneOrNone());
         otherHosts = cluster.nodes().stream()
                 .map(NodeConfig::host)
                 .filter(host -> !host.equals(self.host()))
                 .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** How long this node allows for what takes at most so long at home. */
+    public long allowing(long millis) {
+        return isRemote ? REMOTE_FACTOR * millis : millis;
     }
 
     /** For an operator's command, which calls nodes and listens on no port. It follows a rotation of the secret. */

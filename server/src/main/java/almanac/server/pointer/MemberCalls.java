@@ -149,7 +149,7 @@ final class MemberCalls implements AutoCloseable {
             return network.open(
                             client,
                             network.request(HttpMethod.POST, member.host(), requireNonNull(member.pointerPort()), uri)
-                                    .setConnectTimeout(ANSWER_MILLIS)
+                                    .setConnectTimeout(network.allowing(ANSWER_MILLIS))
                                     .setIdleTimeout(silenceMillis))
                     // Without a handler, Vert.x logs an error for a request that is cut before it is all sent.
                     .map(request -> request.exceptionHandler(_ -> {}));
