@@ -7,6 +7,7 @@ import almanac.server.config.NodeConfig;
 import almanac.server.net.Sockets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -34,8 +35,10 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
@@ -359,6 +362,18 @@ final class RaftRun implements AutoCloseable {
     @Override
     public void close() throws IOException {
         diskWatch.close();
+        endCacheEviction();
         server.close();
+    }
+
+    /** Ratis 3.3 waits for that thread while it holds the log's lock, for which the thread may be waiting. */
+    private void endCacheEviction() {
+        try {
+            Field eviction = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
+            eviction.setAccessible(true);
+            ((AwaitToRun) eviction.get(division.getRaftLog())).close();
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis has another log", e);
+        }
     }
 }
