@@ -5,7 +5,7 @@
     W MICROS MILLIS TURN_MILLIS ID   a task of an upload or a copy waited for 5 ms or more, so long of that for the engine's turn
     S ID STACK                       where that was
 
-With TRACE_ALL, any task's wait of over 60 ms is logged too.
+With TRACE_ALL, any task's wait of over 60 ms is logged too. The words `choice`, `queues` and `pace` in the file `off` there switch those parts off.
 """
 import pathlib, re, sys
 
@@ -25,6 +25,12 @@ public final class Trace {
         if (DIR != null) {
             Thread.ofPlatform().daemon().name("trace").start(Trace::write);
         }
+    }
+
+    private static volatile String off = "";
+
+    public static boolean isOff(String part) {
+        return off.contains(part);
     }
 
     public static boolean mark(TableName table, String event, long detail) {
@@ -65,6 +71,8 @@ public final class Trace {
                     }));
                 }
                 out.flush();
+                var switches = java.nio.file.Path.of(DIR, "off");
+                off = switches.toFile().exists() ? java.nio.file.Files.readString(switches) : "";
             }
         } catch (Exception e) {
             throw new IllegalStateException(e);
@@ -112,3 +120,7 @@ edit("EditTraffic", r"boolean replaced = run.dataset.isReplaced\(edit.table\(\)\
      r'\g<0> if (replaced) { Trace.mark(almanac.engine.core.TableName.parse(run.dataset.name(0)), "acknowledged", version); }')
 edit("Run", r"long liveNanos = System.nanoTime\(\);",
      r'\g<0> Trace.mark(almanac.engine.core.TableName.parse(dataset.name(0)), "live", uploaded.reply().path("version").asLong());')
+edit("ObjectWriter", r"sequence \+= node.store", r'sequence += Trace.isOff("choice") ? 0 : node.store')
+edit("CommitQueues", r"if \(pointer.generation\(\) > newest", r'\g<0> && !Trace.isOff("queues")')
+edit("PacedSending", r"blind \|\| rate", r'Trace.isOff("pace") || \g<0>')
+edit("PacedSending", r"if \(sending && !", r'\g<0>Trace.isOff("pace") && !')

@@ -54,6 +54,16 @@ while time.time() < int(sys.argv[2]):
   done
 }
 
+# The nth word of OFF is switched off for the nth replace: see instrument.py.
+switches() {
+  local number=0 part
+  for part in ${OFF:-}; do
+    at $((first + number++ * PERIOD - 1))
+    echo "$part" >"$LOGS/off"
+    note off "$part"
+  done
+}
+
 bench() {
   ALMANAC_CLI_JAVA_OPTIONS=${BENCH_JAVA:--Xms3g -XX:+AlwaysPreTouch} "$almanac" bench "$@" --cluster "$config" --start-at $traffic --warm-up "$WARM_UP" \
     --duration $((end - traffic - WARM_UP)) --timeline "$LOGS/timeline.csv" --sample 20k --dir "$LOGS" --keep ${BENCH_OPTIONS:-} >"$LOGS/bench.log" 2>&1 &
@@ -107,6 +117,7 @@ case $role:$case in
   *)
     [[ $role != pointer ]] || "$almanac" cluster format --cluster "$config" --id "$(field id "$SELF")" >/dev/null
     start_node
+    switches &
     faults
     wait $sampler ;;
 esac

@@ -84,8 +84,10 @@ def echo_times(some, start, end):
 
 
 def phases(start, end, version):
+    until = min([end + 3] + [note[0] for note in uploads if note[0] > start])
+
     def last(role, event):
-        return {m.name: m.between(event, start, end + 1.2)[-1][0] for m in roles[role] if m.between(event, start, end + 1.2)}
+        return {m.name: m.between(event, start, until)[-1][0] for m in roles[role] if m.between(event, start, until)}
     found = {
         "first part begun": {m.name: m.between("part-begun", start, end)[0][0] for m in roles["build"] if m.between("part-begun", start, end)},
         "sent": {sender.name: sender.reached("out", start, end, 0.995)},
@@ -161,6 +163,7 @@ for (start, _, number), (end, version) in zip(uploads, observer.marks["live"] if
         continue
     sent = sender.use(start, end)[0]["out"] * (end - start)
     print(f"replace {number}: live after {end - start:.2f} s, {sent:.0f} MB sent; echo {spread(echo_times(roles['serve'], start, end))}",
+          *(f"without {note[2]}" for note in roles["build"][0].notes if note[1] == "off" and start - 3 <= note[0] <= start + 3),
           *(f"{note[2]} on {m.name}" for m in machines for note in m.notes if note[1] == "fault" and start <= note[0] <= start + 8))
     requests(start, max(end, start + 8))
     if is_full:
