@@ -92,3 +92,10 @@ Lookups went through the Java client, and none failed during a fault. Before the
 The frozen committer was seen after 0.4 s. Its successor's four cores were then full for 2.5 s, and **the compilers took a third of them**, while the threads that commit queued for as long as they ran.
 
 A billion rows took 62 s. Their sender had lost 2.8 of its 8 cores to its host, and set the pace for 53 s. The index took 4.3 s on the median holder.
+
+Ten replaces of 100 million rows at once took **83 s**, where the stores' bare links need 25 for three replicas. Three of the six stores had lost 2 to 2.5 cores, and half of all puts needed one of those.
+Such puts filled the builders' places, and after 30 s the other three stores were half idle.
+
+## The question for the second borrowing
+
+A put of 14 MB took 1.8 s on average and once 21 s, which is what the least rate of `LinkPace` allows. Does the pace of the links hold uploads back on such machines, and what does each of the changes below gain alone?

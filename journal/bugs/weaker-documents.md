@@ -1,7 +1,7 @@
 # The manual dropped or weakened promises
 
 Names: weaker-documents
-State: open for two targets of time
+State: fixed, but for a target that docs/performance.md lists as missed
 
 ## Who found it
 
@@ -21,11 +21,14 @@ The exact limits and times of W8, W17, U41, R9, R12, R14, C21, C28, O7, O16, A8,
 
 Two changes weaken nothing. A small upload that gets twenty attempts still ends. A server without validators can't be asked a conditional request, and its unchanged file still makes no version.
 
-The 2 s target for a stall and the p99 on 20 nodes are stated, and still missed.
+The p99 on 20 nodes is stated, and [still missed](../where-the-time-goes-on-many-machines.md).
+
+A committer that mostly stands still now gives up its tables in time. It needed up to six of its short runs: one to wake late, one for a first trial, two for a second beside its peers, and one or two to answer a ping.
+The late wake now counts as that first trial, and the committer tells the others at once. In the test's hundred stories, the longest wait fell from over 2 s to 1.9 by the first change, and to 1.5 by both.
 
 ## Test
 
-`SlowNodesTest.committerThatMostlyStandsStillStallsNoEditForTwoSeconds` is an expected failure, on the simulation's clock. A model wrote it. Its committer runs for 2 ms in each 382, so it answers each ping just in time.
-That is harsher than the benchmark, whose committer runs a tenth of the time: work takes next to no time in the simulation, and that pace stalled an edit there for only 0.2 s. So the test misses the same target, but it isn't shown that the benchmark's 2.1 s have the same cause.
+`SlowNodesTest.committerThatMostlyStandsStillStallsNoEditForTwoSeconds` runs on the simulation's clock. A model wrote it. Its committer runs for 2 ms in each 382, so it answers each ping just in time.
+That is harsher than the benchmark, whose committer runs a tenth of the time: work takes next to no time in the simulation, and that pace stalled an edit there for only 0.2 s. So it isn't shown that the benchmark's 2.1 s had the same cause.
 
 Only a benchmark can show the p99 on 20 nodes.

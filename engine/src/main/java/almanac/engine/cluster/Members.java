@@ -88,6 +88,15 @@ public final class Members {
         }
     }
 
+    /** The same from a committer that has turned slow, and so would be long in answering that ping. */
+    @JsonTypeName("slowed")
+    public record Slowed(String node) implements Call<Boolean> {
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
+
     private final Scheduler scheduler;
     private final Calls calls;
     private final Set<String> watched = new HashSet<>();
@@ -119,7 +128,7 @@ public final class Members {
         this.calls = calls;
         this.detours = new Detours(scheduler, calls);
         this.stalls = new Stalls(scheduler, calls);
-        this.pace = new Pace(scheduler, stalls);
+        this.pace = new Pace(scheduler, stalls, this::announceSlowness);
         this.byRole = byRole(members);
         this.zones = zones(members);
     }
@@ -133,6 +142,10 @@ public final class Members {
                         new Health(self.percentage(), pace.delayMillis(), pace.isSlow())));
         calls.answer(Leaving.class, leaving -> {
             percentages.put(leaving.node(), LEAVING);
+            return true;
+        });
+        calls.answer(Slowed.class, slowed -> {
+            noteSlow(slowed.node());
             return true;
         });
         stalls.answerOthers();
@@ -484,11 +497,21 @@ public final class Members {
             pace.heard(node, health.delayMillis(), roundTripMillis);
         }
         if (health != null && health.slow()) {
-            if (slow.add(node) && !isPromptAmong(node, with(Role.COMMIT))) {
-                giveUpCallsOn(briskly(node));
-            }
+            noteSlow(node);
         } else if (health != null) {
             slow.remove(node);
+        }
+    }
+
+    private void noteSlow(String node) {
+        if (slow.add(node) && !isPromptAmong(node, with(Role.COMMIT))) {
+            giveUpCallsOn(briskly(node));
+        }
+    }
+
+    private void announceSlowness() {
+        if (with(Role.COMMIT).contains(calls.self())) {
+            all().forEach(node -> calls.send(node, new Slowed(calls.self()), PING_TIMEOUT_MILLIS));
         }
     }
 

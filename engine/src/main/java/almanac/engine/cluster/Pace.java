@@ -47,6 +47,7 @@ final class Pace {
 
     private final Scheduler scheduler;
     private final Stalls stalls;
+    private final Runnable onSlow;
     private final long[] samples = new long[SAMPLES];
     private final long[] holdUps = new long[SAMPLES];
     private final Map<String, Peer> peers = new HashMap<>();
@@ -62,7 +63,8 @@ final class Pace {
     private volatile Consumer<Boolean> listener = _ -> {};
     private volatile LongSupplier diskMillis = () -> 0;
 
-    Pace(Scheduler scheduler, Stalls stalls) {
+    Pace(Scheduler scheduler, Stalls stalls, Runnable onSlow) {
+        this.onSlow = onSlow;
         this.stalls = stalls;
         this.scheduler = scheduler;
     }
@@ -81,7 +83,7 @@ final class Pace {
             CompletableFuture<Long> fired = scheduler.timer(pauseMillis).thenApply(_ -> scheduler.monotonicMillis());
             CompletableFuture<Stalls.Verdict> verdict =
                     fired.thenCompose(millis -> looksForStalls && millis - dueMillis > SLOW_MILLIS / 4
-                            ? stalls.judgeBeside(witnesses)
+                            ? stalls.judgeBeside(witnesses, millis - dueMillis)
                             : CompletableFuture.completedFuture(Stalls.Verdict.WELL));
             long firedMillis = scheduler.await(fired);
             long outsideMillis = firedMillis - dueMillis + queueMillis() + diskMillis.getAsLong() / DISK_DISCOUNT;
@@ -167,6 +169,7 @@ final class Pace {
             recoveredAtMillis = now;
             LOG.info("This node is no longer slow, and takes its work back");
         } else {
+            onSlow.run();
             probationMillis = now - recoveredAtMillis < SOON_MILLIS
                     ? Math.min(2 * probationMillis, LONGEST_PROBATION_MILLIS)
                     : FIRST_PROBATION_MILLIS;

@@ -51,9 +51,9 @@ final class Stalls {
         calls.answerLater(Trial.class, _ -> lostPercent(TRIAL_MILLIS, 0, 0));
     }
 
-    /** It waits for no task, since a starved node's tasks wait long. */
-    CompletableFuture<Verdict> judgeBeside(List<String> others) {
-        return lostPercent(TRIAL_MILLIS / 3, 0, 0)
+    /** After a nap that ended so late, which counts as the first. It waits for no task, since a starved node's tasks wait long. */
+    CompletableFuture<Verdict> judgeBeside(List<String> others, long lateMillis) {
+        return lostPercent(TRIAL_MILLIS / 3, NAP_MILLIS, lateMillis)
                 .thenCompose(lost -> lost < STALLED_PERCENT ? completedFuture(Verdict.WELL) : confirmBeside(others));
     }
 

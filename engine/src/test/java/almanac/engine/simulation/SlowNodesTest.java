@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.cluster.Members;
 import almanac.engine.core.Role;
 import almanac.engine.protocol.Edit;
-import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +63,6 @@ class SlowNodesTest {
      * its timers fall, so the story is played with many beginnings.
      */
     @Test
-    @KnownBug("weaker-documents")
     void committerThatMostlyStandsStillStallsNoEditForTwoSeconds() {
         IntStream.range(0, 100)
                 .forEach(story -> Scene.small(scene -> {
