@@ -257,9 +257,7 @@ final class Run {
         TableModel table = model.table(number);
         CsvFile csv = new CsvFile(dataset, number, table.nextFile());
         String key = UUID.randomUUID().toString();
-        if (data.elsewhere == null) {
-            table.uploadOpened();
-        }
+        table.uploadOpened();
         BulkUpload upload = new BulkUpload(csv, fileOf(number, csv.file()), senders, model.findings, paceSeconds);
         Reply reply;
         if (data.elsewhere != null) {
