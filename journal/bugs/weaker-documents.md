@@ -24,7 +24,15 @@ Two changes weaken nothing. A small upload that gets twenty attempts still ends.
 The p99 on 20 nodes is stated, and [still missed](../where-the-time-goes-on-many-machines.md).
 
 A committer that mostly stands still now gives up its tables in time. It needed up to six of its short runs: one to wake late, one for a first trial, two for a second beside its peers, and one or two to answer a ping.
-The late wake now counts as that first trial, and the committer tells the others at once. In the test's hundred stories, the longest wait fell from over 2 s to 1.9 by the first change, and to 1.5 by both.
+The late wake now counts as that first trial. A caller also takes a committer for slow that is late with two pings in a row while another is prompt, and then passes on the writes that it has sent there by any way.
+
+| In 400 stories | The longest wait, s |
+|---|---|
+| The late wake counts, and the committer announces that it is slow | 6.1 |
+| And writes that went by a detour are passed on too | 2.7 |
+| And callers judge by late pings | 1.5 |
+
+The announcement was then taken out again.
 
 ## Test
 

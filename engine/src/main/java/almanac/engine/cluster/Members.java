@@ -29,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,15 +89,6 @@ public final class Members {
         }
     }
 
-    /** The same from a committer that has turned slow, and so would be long in answering that ping. */
-    @JsonTypeName("slowed")
-    public record Slowed(String node) implements Call<Boolean> {
-        @Override
-        public Class<Boolean> replyType() {
-            return Boolean.class;
-        }
-    }
-
     private final Scheduler scheduler;
     private final Calls calls;
     private final Set<String> watched = new HashSet<>();
@@ -108,6 +100,8 @@ public final class Members {
     private final Stalls stalls;
     private final Pace pace;
     private final Set<String> slow = ConcurrentHashMap.newKeySet();
+    /** The committers whose last ping took long. */
+    private final Set<String> late = new HashSet<>();
     /** Since when each builder has been cut off while another was not. */
     private final Map<String, Long> cutOffSinceMillis = new HashMap<>();
 
@@ -128,7 +122,7 @@ public final class Members {
         this.calls = calls;
         this.detours = new Detours(scheduler, calls);
         this.stalls = new Stalls(scheduler, calls);
-        this.pace = new Pace(scheduler, stalls, this::announceSlowness);
+        this.pace = new Pace(scheduler, stalls);
         this.byRole = byRole(members);
         this.zones = zones(members);
     }
@@ -142,10 +136,6 @@ public final class Members {
                         new Health(self.percentage(), pace.delayMillis(), pace.isSlow())));
         calls.answer(Leaving.class, leaving -> {
             percentages.put(leaving.node(), LEAVING);
-            return true;
-        });
-        calls.answer(Slowed.class, slowed -> {
-            noteSlow(slowed.node());
             return true;
         });
         stalls.answerOthers();
@@ -331,13 +321,22 @@ public final class Members {
      * little even when the call may take long. Any task, as far as {@link Calls#send} allows.
      */
     public <R> R call(String node, Call<R> call, long timeoutMillis) {
+        return call(node, call, timeoutMillis, UnaryOperator.identity());
+    }
+
+    /** The same, but it also gives up on a committer that turns slow beside a prompt one. */
+    public <R> R callCommitter(String node, Call<R> call, long timeoutMillis) {
+        return call(node, call, timeoutMillis, reply -> untilDown(whilePrompt(node), node, reply));
+    }
+
+    private <R> R call(String node, Call<R> call, long timeoutMillis, UnaryOperator<CompletableFuture<R>> watching) {
         String way = isLive(node) ? null : detours.wayTo(node);
         if (way != null) {
             alertFor(node);
             return scheduler.await(
-                    untilDown(roundabout(node), node, calls.sendThrough(way, node, call, timeoutMillis)));
+                    untilDown(roundabout(node), node, watching.apply(calls.sendThrough(way, node, call, timeoutMillis))));
         }
-        CompletableFuture<R> reply = send(node, call, timeoutMillis);
+        CompletableFuture<R> reply = watching.apply(send(node, call, timeoutMillis));
         // A node that seemed down beforehand gets a fair chance: it may be back.
         if (!isLive(node) && !scheduler.awaitDone(reply, PING_TIMEOUT_MILLIS) && !isLive(node)) {
             throw silent(node);
@@ -370,6 +369,11 @@ public final class Members {
     /** What those of {@link #callLive} wait for. */
     private static String briskly(String node) {
         return "briskly to " + node;
+    }
+
+    /** And those of {@link #callCommitter}, whichever way they take. */
+    private static String whilePrompt(String node) {
+        return "while prompt to " + node;
     }
 
     private <R> CompletableFuture<R> untilDown(String link, String node, CompletableFuture<R> reply) {
@@ -419,10 +423,12 @@ public final class Members {
         watched.remove(node);
         whenDown.remove(node);
         whenDown.remove(briskly(node));
+        whenDown.remove(whilePrompt(node));
         giveUpCallsOn(roundabout(node));
         whenDown.remove(roundabout(node));
         percentages.remove(node);
         slow.remove(node);
+        late.remove(node);
         pace.forget(node);
         detours.forget(node);
         cutOffSinceMillis.remove(node);
@@ -496,22 +502,30 @@ public final class Members {
         } else {
             pace.heard(node, health.delayMillis(), roundTripMillis);
         }
-        if (health != null && health.slow()) {
+        boolean keepsBeingLate = noteLateness(node, roundTripMillis);
+        if (health != null && (health.slow() || keepsBeingLate)) {
             noteSlow(node);
         } else if (health != null) {
             slow.remove(node);
         }
     }
 
+    /**
+     * Whether this committer has been late with two pings in a row, while another is prompt. One that runs only for moments
+     * answers just in time, and may need seconds to find out that it is slow.
+     */
+    private boolean noteLateness(String node, long roundTripMillis) {
+        if (roundTripMillis <= COMMITTER_TIMEOUT_MILLIS / 2 || !with(Role.COMMIT).contains(node)) {
+            late.remove(node);
+            return false;
+        }
+        return !late.add(node) && with(Role.COMMIT).stream().anyMatch(other -> isLive(other) && !late.contains(other));
+    }
+
     private void noteSlow(String node) {
         if (slow.add(node) && !isPromptAmong(node, with(Role.COMMIT))) {
             giveUpCallsOn(briskly(node));
-        }
-    }
-
-    private void announceSlowness() {
-        if (with(Role.COMMIT).contains(calls.self())) {
-            all().forEach(node -> calls.send(node, new Slowed(calls.self()), PING_TIMEOUT_MILLIS));
+            giveUpCallsOn(whilePrompt(node));
         }
     }
 

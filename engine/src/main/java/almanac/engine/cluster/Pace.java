@@ -47,7 +47,6 @@ final class Pace {
 
     private final Scheduler scheduler;
     private final Stalls stalls;
-    private final Runnable onSlow;
     private final long[] samples = new long[SAMPLES];
     private final long[] holdUps = new long[SAMPLES];
     private final Map<String, Peer> peers = new HashMap<>();
@@ -63,8 +62,7 @@ final class Pace {
     private volatile Consumer<Boolean> listener = _ -> {};
     private volatile LongSupplier diskMillis = () -> 0;
 
-    Pace(Scheduler scheduler, Stalls stalls, Runnable onSlow) {
-        this.onSlow = onSlow;
+    Pace(Scheduler scheduler, Stalls stalls) {
         this.stalls = stalls;
         this.scheduler = scheduler;
     }
@@ -169,7 +167,6 @@ final class Pace {
             recoveredAtMillis = now;
             LOG.info("This node is no longer slow, and takes its work back");
         } else {
-            onSlow.run();
             probationMillis = now - recoveredAtMillis < SOON_MILLIS
                     ? Math.min(2 * probationMillis, LONGEST_PROBATION_MILLIS)
                     : FIRST_PROBATION_MILLIS;

@@ -259,7 +259,7 @@ public final class Writes {
 
     private <R> @Nullable R callOrPassOn(String committer, Call<R> call, long deadline) {
         try {
-            return node.members().call(committer, call, DEADLINE_MILLIS);
+            return node.members().callCommitter(committer, call, DEADLINE_MILLIS);
         } catch (AlmanacException e) {
             if (!mayPassOn(e, deadline)) {
                 throw e;
