@@ -31,8 +31,8 @@ The late wake now counts as that first trial. A caller also takes a committer fo
 | The late wake counts, and the committer announces that it is slow | 6.1 |
 | And writes that went by a detour are passed on too | 2.7 |
 | And callers judge by late pings | 1.5 |
-
-The announcement was then taken out again.
+| The same without the announcement, which stays out | 2.0 |
+| And a ping that is answered after its time counts as late, not as a cut link. This was in 600 stories | 1.15 |
 
 ## Test
 

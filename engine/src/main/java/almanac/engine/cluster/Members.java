@@ -333,8 +333,8 @@ public final class Members {
         String way = isLive(node) ? null : detours.wayTo(node);
         if (way != null) {
             alertFor(node);
-            return scheduler.await(
-                    untilDown(roundabout(node), node, watching.apply(calls.sendThrough(way, node, call, timeoutMillis))));
+            return scheduler.await(untilDown(
+                    roundabout(node), node, watching.apply(calls.sendThrough(way, node, call, timeoutMillis))));
         }
         CompletableFuture<R> reply = watching.apply(send(node, call, timeoutMillis));
         // A node that seemed down beforehand gets a fair chance: it may be back.
@@ -461,10 +461,16 @@ public final class Members {
         boolean wasLeaving = isLeaving(node);
         long sentMillis = scheduler.monotonicMillis();
         AtomicLong endMillis = new AtomicLong();
-        Optional<Health> reply = scheduler.await(calls.send(node, new Ping(), timeoutMillis)
+        CompletableFuture<Optional<Health>> answer = calls.send(node, new Ping(), PING_TIMEOUT_MILLIS)
                 .whenComplete((_, _) -> endMillis.set(scheduler.monotonicMillis()))
                 .thenApply(Optional::of)
-                .exceptionally(_ -> Optional.empty()));
+                .exceptionally(_ -> Optional.empty());
+        boolean isOverdue = timeoutMillis < PING_TIMEOUT_MILLIS && !scheduler.awaitDone(answer, timeoutMillis);
+        Optional<Health> reply = isOverdue ? Optional.empty() : scheduler.await(answer);
+        if (isOverdue) {
+            endMillis.set(scheduler.monotonicMillis());
+            scheduler.start("overdue ping", () -> noteOverdue(node, scheduler.await(answer).isPresent()));
+        }
         // The news that a node is stopping may overtake its last answer.
         int percentage = reply.map(said -> !wasLeaving && isLeaving(node) ? LEAVING : said.percentage())
                 // A remote node that has lost home is of use only to its own zone.
@@ -510,16 +516,28 @@ public final class Members {
         }
     }
 
+    /** A committer that answers in the end is slow and not cut off, so no detour should lead to it. */
+    private void noteOverdue(String node, boolean hasAnswered) {
+        if (hasAnswered && late.contains(node) && isAnyCommitterPunctual()) {
+            noteSlow(node);
+        }
+    }
+
+    private boolean isAnyCommitterPunctual() {
+        return with(Role.COMMIT).stream().anyMatch(node -> isLive(node) && !late.contains(node));
+    }
+
     /**
      * Whether this committer has been late with two pings in a row, while another is prompt. One that runs only for moments
      * answers just in time, and may need seconds to find out that it is slow.
      */
     private boolean noteLateness(String node, long roundTripMillis) {
-        if (roundTripMillis <= COMMITTER_TIMEOUT_MILLIS / 2 || !with(Role.COMMIT).contains(node)) {
+        if (roundTripMillis <= COMMITTER_TIMEOUT_MILLIS / 2
+                || !with(Role.COMMIT).contains(node)) {
             late.remove(node);
             return false;
         }
-        return !late.add(node) && with(Role.COMMIT).stream().anyMatch(other -> isLive(other) && !late.contains(other));
+        return !late.add(node) && isAnyCommitterPunctual();
     }
 
     private void noteSlow(String node) {
