@@ -99,3 +99,49 @@ Such puts filled the builders' places, and after 30 s the other three stores wer
 ## The question for the second borrowing
 
 A put of 14 MB took 1.8 s on average and once 21 s, which is what the least rate of `LinkPace` allows. Does the pace of the links hold uploads back on such machines, and what does each of the changes below gain alone?
+
+## What was changed
+
+| The table showed | Change |
+|---|---|
+| An edit waited for up to four reads in a row | A holder reads each commit as soon as it hears of it, and takes all that have arrived in one step (`CommitQueues`). The feed already named every commit, but the mirror showed only the last of each answer |
+| Puts waited for slow store nodes, which an object's name decides | The builder draws eight names for a row file, and takes the one whose two quickest holders are least busy. No format or rule of the store changes |
+| The sender stopped packing | Its first trial of plain bytes won against packers that shared their cores with the compiler. Later trials were ties, decided by noise. Packing now wins whenever its threads have time to spare |
+| The Java client's lookups took 13 ms at the median, against 6 to 9 sent straight to a holder | Each lookup that waited for an edit's version moved its table to the next holder, so the others met holders that lagged too. A table now moves only to a holder that has given its newest version |
+| With a frozen committer, the Java client would send only 256 edits elsewhere at a time (read in the code) | That bound is for outages, and no longer holds while another node saves edits |
+| A committer that ran only for moments kept its tables for over 2 s in the simulation | [Callers judge it by its late pings](bugs/weaker-documents.md) |
+
+## Each change alone
+
+Other machines ran one cluster through 13 replaces, and one part at a time was switched off. The builders had 4 cores, and there were 24,000 tables. Each cell has three runs, in turn with the other rows.
+
+| | Live, s | The last holder, from hearing of a commit to showing it: median, ms | Its p99 |
+|---|---|---|---|
+| All on | 12.5, 12.4, 13.5 | 13, 16, 35 | 49, 78, 290 |
+| Without the choice of names | 13.7, 13.8, 13.6 | 17, 11, 28 | 66, 243, 255 |
+| Without the queues of commits | 13.0, 13.0, 15.7 | **50, 19, 57** | 272, 85, 286 |
+| Without the pace of the links | 14.0, 13.5, 13.9 | 25, 12, 30 | 95, 100, 148 |
+
+So the names gain about a second where one or two stores are starved. The queues take the last holder's median from 50 ms to about 17. Its p99 follows whichever host starves a holder in that run.
+**The pace was a wrong guess:** without it nothing was faster. With these stores the sender was the limit again, with 5.4 of its 8 cores busy.
+
+The changes to the client were not timed alone.
+
+### The mixed load
+
+The Java client sent batches of 256 keys, each of a table drawn for it, at the load's rate. This is one run.
+Batches took 12 to 27 ms at the median and 25 to 75 at p99 in each 2 s of a replace, beside an echo's 31. The serving nodes used 0.7 cores each at rest, about as under the plain load.
+**New processes did badly:** for the first 35 s, batches waited up to 2 s, and 14,500 lookups failed. A batch asks all 20 nodes, so it always meets the one that is slowest to compile.
+
+### Tried, and left
+
+| | Result |
+|---|---|
+| The optimizing compiler at niceness 10 on the frozen committer's successor | The longest edit took 1.16 s, against 1.37 on the other committer without it. Its threads queued as long as before, so that may be the machines' difference |
+| zstd with one context for all pieces, or with a hash table of 64 to 1,024 entries | On digits, 159 to 165 MB/s against 157, on a busy core. The small tables pack host names and text up to 2.6 times as fast, but to 49 to 60% in place of 42 and 50 |
+
+### What went wrong in the runs
+
+- One run's observer was 17 s late, so an upload opened before its model was told. The benchmark reported that as one wrong result.
+- To mend that we stopped telling the model at all, and the 13 replaces then had 6,680 findings. But for 14 about the uploads' own opening, all lay within 12 versions of an upload's commit, which the model judged by the old file. The change was taken back.
+- In the late run the hosts withheld 2.5 and 1.4 cores from the two committers. With one of them frozen, the other could not carry 4,000 edits a second. Edits waited for up to 28 s, and the backlog outlasted the run. Two serving nodes that had lost 2.5 cores kept lookups waiting for 7 s, and never called themselves slow.
