@@ -469,7 +469,9 @@ public final class Members {
         Optional<Health> reply = isOverdue ? Optional.empty() : scheduler.await(answer);
         if (isOverdue) {
             endMillis.set(scheduler.monotonicMillis());
-            scheduler.start("overdue ping", () -> noteOverdue(node, scheduler.await(answer).isPresent()));
+            scheduler.start(
+                    "overdue ping",
+                    () -> noteOverdue(node, scheduler.await(answer).isPresent()));
         }
         // The news that a node is stopping may overtake its last answer.
         int percentage = reply.map(said -> !wasLeaving && isLeaving(node) ? LEAVING : said.percentage())
