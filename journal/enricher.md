@@ -51,8 +51,15 @@ An enricher now keeps to its stale tables until they have caught up, for as long
 
 `experiments/enricher/budget` keeps a table of 94 MB in a budget of 130 and a heap of 200. Through a whole replace, one of a twentieth of the rows, and two while the process was frozen, the count never passed 128 MB. The heap stayed within 33 MB of the count, as it was before the table came. Lookups used the network for about 2 s each time, and none failed. The node held 22 MB of frames for the frozen follower.
 
+## In the checker
+
+The checker's local client is a real process, which is frozen, killed, and restarted from old and torn files. Others run through purges, tenants' deletions and revocations. Seeds 1, 13 and 14 ran to their ends, with four faults each on three nodes, and broke no promise. In the last two, 2,508 answers came from local tables, 220 of them stale.
+Seed 11 was stopped after two faults, with no wrong answer among 2,277 local ones. Seed 12 was lost: I changed the checkout under it, so a restarted node ran another build. Its probes of folders had passed.
+The client's connections were never cut while it ran, since that needs `check-hosts`.
+
 ## What is left
 
+- 2 million events a second are not shown. Four threads did 1.7 million and five 1.3, on six cores that the cluster and others' builds shared.
 - Under Zipf's law the ratio is short of two.
 - A Kafka pipeline with no folder and no `keepLocal` starts slowly, since each table's first lookup is a round trip: 170 to 1,600 events a second for the first 10 to 15 s above. A table that never fits stays that slow.
 - A process that starts from its folder when the nodes are already back has seen no outage, and asks them until its tables have caught up.

@@ -131,6 +131,10 @@ class EnricherTest extends FakeCluster {
     void staleTableGoesOnAnsweringJustAfterAnOutage(@TempDir Path folder) throws IOException {
         saveEmptyPrices(folder);
         lookups = almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder));
+        await(() -> {
+            lookups.getAll(List.of(query("acme/hosts", "k")));
+            return !copies.get(2).lookups.isEmpty();
+        });
         http.close();
         Enricher<Event> enricher = lookups.enricher(PLAN);
 
