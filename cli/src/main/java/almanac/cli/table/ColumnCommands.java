@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 final class ColumnCommands {
     private ColumnCommands() {}
 
-    private abstract static class Change extends TableCommand {
+    abstract static class Change extends TableCommand {
         @Mixin
         IdempotencyKey idempotencyKey = new IdempotencyKey();
 
