@@ -42,3 +42,18 @@ Columns were known by name, so each feature that compared two versions had to fo
 
 The reference model holds the edits of removed columns under names that no file has. The simulation knows each column by an id of its own, and one of its stories has a client that does nothing but change columns and undo that.
 `ColumnHistoriesTest` follows cells and rules through random histories, the twins get the same changes, and the checker removes a column before half of its purges.
+
+## Figures
+
+One node of each role ran on six cores that other work kept busy. Each request was sent 21 times to each table, in turn. The times are medians, with the longest in brackets, until a lookup showed the change.
+
+| Rows | Add | Rename | Remove | Undo of the removal |
+|---|---|---|---|---|
+| 1,000 | 44 ms (275) | 43 ms (89) | 40 ms (86) | 61 ms (113) |
+| 1M | 47 ms (101) | 45 ms (89) | 42 ms (112) | 56 ms (95) |
+| 100M | 45 ms (94) | 48 ms (93) | 36 ms (88) | 59 ms (101) |
+
+The serving node's folder had 1,747,044 KiB before and after. No table of 300M rows was timed.
+
+In a table whose columns never changed, a lookup tests one more flag for each key. `bench lookups --rows 3M --styles batch` gave 1.48M and 1.50M keys a second for a core before the change, and 1.33M and 1.39M after it.
+A compiler shared the cores during these runs, so they don't settle whether that costs anything.
