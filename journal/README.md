@@ -25,6 +25,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Raft's messages on plain sockets, and a follower that rests](raft-transport.md)
 - [What the history keeps, and what a bucket is asked](history-bytes.md)
 - [Kinds of key](kinds-of-key.md)
+- [Columns with ids](column-ids.md)
 - [Which runs to merge](compaction.md)
 - [Deleting objects safely](cleaning.md)
 - [Memory that rose through the soak](memory.md)
@@ -34,6 +35,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Uploads
 
+- [Where the main job's time goes, on one machine](where-the-time-goes.md) and [on many](where-the-time-goes-on-many-machines.md)
 - [The replace under load: bulk work runs no wider than its bottleneck](first-main-job.md)
 - [Row files: saving and spreading an upload while it arrives](row-files.md)
 - [Fewer cycles for a row](cheaper-rows.md)
@@ -55,6 +57,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rules, the guard against removals, a feed's figures, and added columns](feed-guards.md)
 - [Authors, and edits that expire](entry-tags.md)
 - [An upload in many small parts](small-parts.md)
+- [One commit step and one uploader](one-way-to-upload.md)
+- [Reviewing a replace before it is live](reviews.md)
 - [Many builders for one upload](many-builders.md)
 - [Midnight: short uploads pass long ones](midnight.md)
 - [One replace on the whole cluster, traced](whole-cluster.md)
@@ -72,6 +76,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Parsing and packing in fewer instructions, and each format by each way](parsing-and-packing.md)
 - [The storm: one swap for a small upload, and heaps that are touched first](small-uploads.md)
 - [S3 under the load](s3.md)
+- [An edit on a bucket waits for one call](bucket-in-one-call.md)
 - [Shipping a table: finished files, compressed where they cross a network](shipping.md)
 - [Making the uploader's link count](uploaders-link.md)
 - [Parsing CSV: a byte scanner, cut by reading quotes backward](csv-parser.md)
@@ -88,14 +93,17 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Checking every read](bucket-checks.md)
 - [Starting a serving node with 100,000 tables](first-loads.md)
 - [Where copies go](placement.md)
+- [Staying in the zone, and remote zones](remote-zones.md)
 - [Scaling out: the bottlenecks in the order met](scale.md)
 - [A serving node follows only its own tables](shares.md)
 - [Spreading a table to 20 copies](spread.md)
 - [The HTTP and RESP layer](http-and-resp.md)
 - [A lookup's cost](lookup-cost.md)
 - [Lookups that mix thousands of tables](mixed-lookups.md)
+- [What stands between a mixed lookup and its target](lookups-floor.md)
 - [What a commit costs a serving node](following-packs.md)
 - [Following tables](following.md), and [local tables in the client](local-tables.md)
+- [The enricher](enricher.md)
 - [Lookups from packed rows, and what edits still cost](lookups-from-packed-rows.md)
 - [More than memory: busy tables are held, and the others read from the disk](more-than-memory.md)
 - [Missing tables](missing-tables.md)
@@ -130,6 +138,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A lease for tenants' tokens, and what a revocation reaches](token-lease.md)
 - [Tokens with tables, an expiry and two more levels](rights.md)
 - [One admission for overload](one-admission.md)
+- [Why surges missed their targets](surges.md)
 - [Counting what tenants and tables use](usage.md)
 - [Finding rows, and following a table by its export](finding.md)
 - [Keeping tables current from sources](sync.md)
@@ -148,6 +157,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Slow is a fault, and starting without a map](slow-nodes.md)
 - [Outages that fed themselves](outages.md)
 - [Starting sooner](start-up.md)
+- [Where the time of a blackout goes](blackout.md)
+- [Upgrading one node at a time](levels.md)
 - [Quiet nodes](quiet-nodes.md)
 - [A backup that follows](following-backup.md)
 - [Upgrading loaded clusters](upgrades.md)

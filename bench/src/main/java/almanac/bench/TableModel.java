@@ -219,8 +219,11 @@ final class TableModel {
             case 1 -> all.length + edited.loadSize();
             case 2 -> (all.length == 0 ? 0 : all[all.length - 1].file()) + edited.loadSlot(key);
             case 3 -> edited.loadHistory(key);
-            default ->
-                edited.get(key) instanceof KeyHistory history && history.newest instanceof Edit edit ? edit.version : 0;
+            default -> {
+                KeyHistory history = edited.get(key);
+                Edit edit = history == null ? null : history.newest;
+                yield edit == null ? 0 : edit.version;
+            }
         };
     }
 
