@@ -168,9 +168,7 @@ public final class Lookups {
                 : copies.whileShortOf(lookup.table(), lookup.minVersion(), lookup.waitMillis() / 2);
         return early == null
                 ? begin(lookup, allowance, arrivalMillis)
-                : early.thenComposeAsync(
-                        _ -> afterWait(lookup, allowance, arrivalMillis),
-                        node.scheduler().callersLoop());
+                : node.scheduler().onCallersLoop(early).thenCompose(_ -> afterWait(lookup, allowance, arrivalMillis));
     }
 
     /** The version has nearly always come by now, and then a pass will do. */

@@ -5,7 +5,6 @@ import almanac.format.bytes.CorruptFileException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -40,9 +39,9 @@ public interface Scheduler {
     /** Completes after the delay. Completing it early frees the timer; so does cancelling, which costs a stack trace. */
     CompletableFuture<Void> timer(long millis);
 
-    /** The calling event loop, for light work that would otherwise fall to a task. For any other caller, it runs work at once. */
-    default Executor callersLoop() {
-        return Runnable::run;
+    /** The same result, given on the calling event loop, for light work that would otherwise fall to a task. Other callers get it as it is. */
+    default <T> CompletableFuture<T> onCallersLoop(CompletableFuture<T> result) {
+        return result;
     }
 
     /** A clock that never jumps. Its zero means nothing. */

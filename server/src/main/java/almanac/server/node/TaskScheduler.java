@@ -13,7 +13,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -196,8 +195,9 @@ public final class TaskScheduler implements Scheduler {
     }
 
     @Override
-    public Executor callersLoop() {
-        return requireNonNullElse(currentLoop(), Scheduler.super.callersLoop());
+    public <T> CompletableFuture<T> onCallersLoop(CompletableFuture<T> result) {
+        ScheduledExecutorService loop = currentLoop();
+        return loop == null ? result : result.whenCompleteAsync((_, _) -> {}, loop);
     }
 
     @Override
