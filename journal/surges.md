@@ -60,6 +60,7 @@ Polls now have connections of their own, and wait on their table's record. The l
 ## Results
 
 `bench overload --pin 11 --rows 200k`, with the rest on seven cores, at 0b55f589. Each surge lasts 30 s, and the first is the process's first. No answer was wrong.
+An idle cluster that I had forgotten shared those cores, in these runs and in the warm-ups above.
 
 | Flood | Peak, a second | Goodput at 1.5 and 3 times | A quiet tenant's median and p99 at 3 times, ms | Refusals, median |
 |---|---|---|---|---|
