@@ -1,11 +1,30 @@
 # Where the time of a blackout goes
 
-A model measured this, and wrote this file. It had twelve cores of a machine that eight others were using, so wall times are long, and processor times say more. It follows [start-up.md](start-up.md).
-The targets are ready in 5 s, within the guards 5 s later, and a minute's backlog gone within a minute. **The first is missed.**
+A model measured this, and wrote this file. But for the first table it had twelve cores of a machine that eight others were using, so processor times say more than wall times. It follows [start-up.md](start-up.md).
+The targets are ready in 5 s, within the guards 5 s later, and a minute's backlog gone within a minute. **Only the last is met.**
 
 `bench blackout` now has that backlog: a feed with 256 edits in flight, beside the load. Each node logs when it listened, had the map, and had loaded its copies.
 
-## The stages
+## At full size
+
+`bench blackout --committers 2 --rows 1M --warm-up 8 --watch 18 --rounds 2 --setting archive_classes_seconds=12`, on all 32 cores, with the changes below. Others could only compile meanwhile. No answer was wrong.
+
+| Seconds from the launch, in the two rounds | The first node | Half of the nodes | The last | Limit |
+|---|---|---|---|---|
+| Listens | 1.9, 2.2 | 2.2, 2.4 | 3.1, 3.3 | 0.9 |
+| Has the map | 6.7, 7.7 | 7.6, 9.3 | 11.4, 16.0 | 2 |
+| Has loaded its copies, of three serving nodes | 17.7, 22.9 | 18.9, 23.0 | **19.3, 24.2** | 3 |
+| Within the guards | | | **16 and 17 later** | |
+| The backlog of 240,000 edits is gone | | | **30.5 and 30.1 after all were ready**, so twice the normal rate | |
+
+The limits add up those of the next table. Until all were ready, the nodes and the generator took 536 and 680 core-seconds, so 27 to 28 of the 32 cores were computing.
+The last to have the map was the builder, and nothing waited for it. No lookup was refused, though some waited 1.5 s.
+
+That is slower than the 14 to 18 s of [the runs without a backlog](start-up.md#profiles-from-an-earlier-run), and the two were not run in turn. The likely reason is that the committers work the backlog off as soon as they have the map.
+They took 141 and 153 core-seconds, nearly as much as the serving nodes that were loading. Holding edits back until the copies are loaded would shorten the lookups' outage on one machine, and lengthen that of edits everywhere. It was not tried.
+In both rounds, lookups stalled for about 1.4 s some 10 s after the start had ended. That was not traced.
+
+## The stages on fewer cores
 
 100,000 tables on one serving node, with 1,000 edits and 150,000 keys a second, 20 s of backlog, and archives of classes. Two rounds, which agreed within 0.5 s.
 

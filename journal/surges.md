@@ -23,6 +23,7 @@ So the refusals began just as the compilers had caught up. The rule asked only t
 The queues over HTTP had a like fault. They compared a backlog with its size when the grace began, which is always the threshold. They now compare it with its longest.
 
 Both cases fail in `PipelineTest` without the change. On twelve cores, with 3,000 tables and 600,000 keys a second, the build before it refused 576 lookups in one of two warm-ups, and the new one none in two.
+Two [blackouts at full size](blackout.md#at-full-size) then refused no lookup, with backlogs of up to 1.5 s. The main job itself was not run for this.
 The 128 `unavailable` of one mixed run were not traced. Those cores were too few for the mixed load.
 
 ## Lookups over RESP
