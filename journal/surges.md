@@ -75,6 +75,9 @@ Through the Java client the generator itself ran out of cores, and sent only 1.8
 
 - **A refusal over HTTP can't be both prompt and cheap enough.** In a profile, the kernel's read and write alone were a quarter of a lookup's cost. At 3 times the peak, refusing the excess would therefore take over half of the core.
   So refusals are paced, and a connection waits 2 s for one. Only a client that sends less can meet both targets, as the Java client does.
+- **Each HTTP lookup costs more in a surge.** Another first surge, on a busier host, had a goodput of 33%. In its profile, `FairQueue`'s own work was 7% of the loop, and refusals 6%. All the rest had grown alike, the kernel's part too, and the time lay where a request's
+  state is first touched. So the likely cause is cache misses: a request is read in one round and answered in a later one, among 4,096 connections. That was not confirmed with the processor's counters.
+  Before the admission the node answered more in a surge, 36,000 to 45,000 a second on another day, and a quiet tenant waited 130 ms.
 - **The grace.** A node can't tell a surge from cold code in under about 2 s. A quiet tenant that shares a stock client's connection waits up to that long, once.
 - **One core.** The committer's loop, its partitions, the collector and the compilers take turns on it. At the peak, with nothing queued by the admission, 512 edits in flight already take 90 ms each.
 - With 200 tenants and one key a lookup, the benchmark's quiet tenant is not quiet over HTTP. Its 200 lookups a second are above an equal share of the peak. So those runs have 30 tenants.
