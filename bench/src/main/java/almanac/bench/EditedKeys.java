@@ -43,7 +43,8 @@ final class EditedKeys {
 
     int loadHistory(int key) {
         @Nullable KeyHistory[] all = slots;
-        return all[firstSlot(key, all.length)] instanceof KeyHistory history ? history.key : 0;
+        KeyHistory history = all[firstSlot(key, all.length)];
+        return history == null ? 0 : history.key;
     }
 
     /** For a key that has none yet. */
