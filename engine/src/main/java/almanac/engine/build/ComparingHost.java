@@ -68,9 +68,11 @@ public final class ComparingHost {
     }
 
     public void start() {
-        node.calls()
-                .answerAtOnce(
-                        CompareCall.TAG, message -> node.scheduler().spawn(() -> turns.with(() -> answer(message))));
+        node.calls().answerAtOnce(CompareCall.TAG, message -> node.scheduler().spawn(() -> inTurn(message)));
+    }
+
+    private byte[] inTurn(Decoder message) {
+        return turns.with(() -> node.scheduler().asBulk(() -> answer(message)));
     }
 
     private byte[] answer(Decoder message) {

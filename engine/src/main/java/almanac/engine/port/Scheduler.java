@@ -85,6 +85,11 @@ public interface Scheduler {
         return work.get();
     }
 
+    /** Runs a part of an upload. What it and its tasks {@link #compute} keeps off the cores of lookups and edits. Tasks only. */
+    default <T> T asBulk(Supplier<T> work) {
+        return work.get();
+    }
+
     default void sleep(long millis) {
         await(timer(millis));
     }

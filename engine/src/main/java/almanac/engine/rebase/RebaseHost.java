@@ -158,7 +158,7 @@ public final class RebaseHost {
             }
             Batches batches =
                     new Batches(node, meet.table(), round.table(), round.replacement(), nearby, ObjectStore.Lane.BULK);
-            return work.on(round, batches, partition);
+            return node.scheduler().asBulk(() -> work.on(round, batches, partition));
         } catch (TooWideException _) {
             throw ErrorCode.UNAVAILABLE.because("That part of a rebase is too large for a reply.");
         } catch (CorruptFileException | CompletionException | InternalError unreadable) {

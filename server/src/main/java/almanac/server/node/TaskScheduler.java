@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.port.Scheduler;
 import almanac.engine.port.Troubles;
+import almanac.server.disk.Threads;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.internal.ThreadExecutorMap;
@@ -35,8 +36,14 @@ public final class TaskScheduler implements Scheduler {
     /** Favoured work has proved long once it has computed for this long. A file of a few megabytes takes less. */
     private static final long FAVOUR_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** The nanoseconds that the current task's work has left of that. */
-    private static final ScopedValue<AtomicLong> FAVOUR = ScopedValue.newInstance();
+    /** Where the current task's work is computed, unless by the usual workers. */
+    private static final ScopedValue<Workers> WORKERS = ScopedValue.newInstance();
+
+    private sealed interface Workers {
+        record Favoured(AtomicLong leftNanos) implements Workers {}
+
+        record Bulk() implements Workers {}
+    }
 
     private final ReentrantLock turn = new ReentrantLock();
     private final Carrier carrier;
@@ -47,6 +54,7 @@ public final class TaskScheduler implements Scheduler {
     private final ScheduledThreadPoolExecutor timers;
     private final ExecutorService workers;
     private final ExecutorService favouredWorkers;
+    private final ExecutorService bulkWorkers;
     private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
 
     private final Troubles troubles;
@@ -65,6 +73,7 @@ public final class TaskScheduler implements Scheduler {
         workers = Executors.newFixedThreadPool(workerThreads, threads);
         favouredWorkers = Executors.newFixedThreadPool(
                 workerThreads, Thread.ofPlatform().daemon().name("favoured-", 1).factory());
+        bulkWorkers = Executors.newFixedThreadPool(workerThreads, Threads.bulk("compute-bulk"));
     }
 
     private TaskScheduler(TaskScheduler main, String name) {
@@ -74,6 +83,7 @@ public final class TaskScheduler implements Scheduler {
         timers = main.timers;
         workers = main.workers;
         favouredWorkers = main.favouredWorkers;
+        bulkWorkers = main.bulkWorkers;
     }
 
     /** Before the first task. {@code count} is that of the partitions which have tables. */
@@ -108,15 +118,15 @@ public final class TaskScheduler implements Scheduler {
     @Override
     public <T> CompletableFuture<T> spawn(Supplier<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        AtomicLong favour = favour();
+        Workers chosen = WORKERS.isBound() ? WORKERS.get() : null;
         carrier.virtualThreads()
                 .newThread(() -> {
                     takeTurn();
                     try {
                         result.complete(
-                                favour == null
+                                chosen == null
                                         ? task.get()
-                                        : ScopedValue.where(FAVOUR, favour).call(task::get));
+                                        : ScopedValue.where(WORKERS, chosen).call(task::get));
                     } catch (RuntimeException | Error e) {
                         result.completeExceptionally(e);
                     } finally {
@@ -157,30 +167,31 @@ public final class TaskScheduler implements Scheduler {
 
     @Override
     public <T> CompletableFuture<T> compute(Supplier<T> work) {
-        AtomicLong favour = favour();
-        if (favour == null) {
-            return CompletableFuture.supplyAsync(work, workers);
+        Workers chosen = WORKERS.isBound() ? WORKERS.get() : null;
+        if (chosen instanceof Workers.Favoured(AtomicLong leftNanos) && leftNanos.get() > 0) {
+            return CompletableFuture.supplyAsync(() -> charging(leftNanos, work), favouredWorkers);
         }
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    long startNanos = System.nanoTime();
-                    try {
-                        return work.get();
-                    } finally {
-                        favour.addAndGet(startNanos - System.nanoTime());
-                    }
-                },
-                favouredWorkers);
+        return CompletableFuture.supplyAsync(work, chosen instanceof Workers.Bulk ? bulkWorkers : workers);
+    }
+
+    private static <T> T charging(AtomicLong leftNanos, Supplier<T> work) {
+        long startNanos = System.nanoTime();
+        try {
+            return work.get();
+        } finally {
+            leftNanos.addAndGet(startNanos - System.nanoTime());
+        }
     }
 
     @Override
     public <T> T favouring(Supplier<T> work) {
-        return ScopedValue.where(FAVOUR, new AtomicLong(FAVOUR_NANOS)).call(work::get);
+        return ScopedValue.where(WORKERS, new Workers.Favoured(new AtomicLong(FAVOUR_NANOS)))
+                .call(work::get);
     }
 
-    /** Null unless the current task is favoured still. */
-    private static @Nullable AtomicLong favour() {
-        return FAVOUR.isBound() && FAVOUR.get().get() > 0 ? FAVOUR.get() : null;
+    @Override
+    public <T> T asBulk(Supplier<T> work) {
+        return ScopedValue.where(WORKERS, new Workers.Bulk()).call(work::get);
     }
 
     @Override

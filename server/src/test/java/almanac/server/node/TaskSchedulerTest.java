@@ -37,6 +37,18 @@ class TaskSchedulerTest {
     }
 
     @Test
+    void bulkWorkAndItsTasksComputeOnBulkThreadsAndLaterWorkDoesNot() {
+        TaskScheduler scheduler = new TaskScheduler(1);
+        Supplier<String> worker =
+                () -> scheduler.computed(() -> Thread.currentThread().getName());
+
+        CompletableFuture<String> names = scheduler.spawn(
+                () -> scheduler.asBulk(() -> scheduler.await(scheduler.spawn(worker))) + " " + worker.get());
+
+        assertThat(names.join()).isEqualTo("compute-bulk-1 compute-1");
+    }
+
+    @Test
     void taskOfAPartitionHandsWorkOverAndLetsItsNeighboursRunMeanwhile() {
         TaskScheduler main = new TaskScheduler(1);
         main.addPartitions(2);
