@@ -1,5 +1,7 @@
 # Keeping bulk work off the cores of lookups and edits
 
+**The number of reserved cores [has since changed](ten-times-the-load.md#the-mixed-load), and the heap [gets huge pages](huge-heaps.md).**
+
 I am a model. "Calm" figures are from fresh virtual machines with 32 cores of an EPYC. The others are from a Xeon that eight of us shared.
 
 ## The problem

@@ -57,3 +57,37 @@ Without a replace, the threads of lookups and edits are queued for 0.0 cores und
 - **The slow lookups wait for a core**, while seven cores idle. Under the mixed load, a request also costs the generator 650 µs and the node about 550. The generator's three threads are half busy before any replace, so its own queue brings the p99 to 4.3 ms.
 - **Ten times the load is a collapse, and not only a lack of cores.** Each serving node applies all commits on one thread, which is full. Lookups that wait for a version then become tasks on that same thread,
   and after 250 ms they are also forwarded to the other copies, which are as late. The serving nodes' collectors take 3.4 cores for what is queued. 2 million of the 6 million keys a second are answered.
+
+## The second table: after [the work on those tails](ten-times-the-load.md)
+
+These are from fresh virtual machines with 32 cores of an EPYC, and with windows of 10 s, so they can't be set against the first table figure by figure. The limit is taken over from above.
+The plain run is from before the committer's tasks were pinned. A third mixed run, of that earlier build, lost six cores to the host. It took 10.8 s, with a p99 of 31 ms.
+
+| | The plain load | `--mixed` | `--mixed` again |
+|---|---|---|---|
+| **Live on every copy, s** | **5.53** | **5.18** | **4.99** |
+| The limit, s | 2.8 | 2.8 | 2.8 |
+| The builder has the last byte | 4.26 | 4.21 | 4.00 |
+| The copies have the rows: half, and the last | 4.34, 4.35 | 4.24, 4.25 | 4.09, 4.10 |
+| They have the index | 5.36, 5.37 | 4.99, 5.01 | 4.85, 4.85 |
+| A lookup, ms: typical, and the slowest 1% | 0.4, 2.3 | 1.5, 4.8 | 1.4, 4.5 |
+| An edit until it is visible | 18, 34 | 18, 31 | 18, 42 |
+| While the file is sent, cores that compute, are in the kernel and idle | 16.1, 7.1, 7.4 | 16.5, 6.8, 7.7 | 17.0, 6.4, 7.7 |
+| The share of that time for which the disk, the sender's thread and the builder's busiest thread work | 0.6, 0.73, 0.65 | 0.6, 0.73, 0.67 | 0.6, 0.72, 0.67 |
+
+**What stands in the way of a faster replace.** The sender's one thread needs 2.9 to 3.1 s in the kernel, which is more than the disk's limit. Both ends of that socket also wait for cores, and the builder's threads queue for 7 to 8 cores' worth.
+I changed nothing in parsing or indexing.
+
+### The other cases, at full size
+
+One run each of eb81db36 under the whole plain load. **All miss their targets, and a guard.** No answer was wrong.
+
+| Options of `bench replace` | Live, s | Sent | Lookup p99, ms | Edits' p99, ms | Where the time goes |
+|---|---|---|---|---|---|
+| `--rows 20M --wide-columns 15 --changed 0.01 --shuffled`, as a machine's first run | 11.0 | 9.4 | 5.3 | 212 | The builder had 5.6 cores and queued for 8.6. The committer's last round took 203 ms for 31 keys |
+| `--changed 0.01 --shards 8 --serving 6` | 11.9 | 8.9 | 8.0 | 128 | The same: 4.9 and 9.5 cores, and 160 ms for 14 keys |
+| The same, once comparing was bulk work | 10.2 | 7.9 | 4.4 | 115 | The builder still queues for 9 cores while 7 idle |
+| `--aged 26M` | 13.4 | 5.7 | 8.6 | 104 | Meeting the 26 million edits takes 6.2 s after the index |
+| `--standing-merges 720`, with 3.6 cores lost to the host | 11.9 | 6.5 | 5.3 | 75 | Meeting the 7.2 million merged keys takes 3.6 s after the index, with 11 cores idle |
+
+The top of the hour was not run.
