@@ -101,8 +101,8 @@ def edit(name, pattern, replacement):
     print(f"not traced: {pattern} in {name}", file=sys.stderr)
 
 
-edit("TaskScheduler", r"(?s)held.unlock\(\);\s*try \{\s*future.handle\(\(_, _\) -> true\).join\(\);(.*?held.lock\(\);\s*\})",
-     r"long began = System.nanoTime(), done; held.unlock(); try { done = future.handle((_, _) -> System.nanoTime()).join();\1 Trace.waited(began, done);")
+edit("TaskScheduler", r"(?s)try \{\s*future.handle\(\(_, _\) -> true\).join\(\);(\s*\} finally \{.*?\})",
+     r"long began = System.nanoTime(), done; try { done = future.handle((_, _) -> System.nanoTime()).join();\1 Trace.waited(began, done);")
 edit("PartUploads", r"Outcome outcome = earlierOrAdmit\(table, request, id\);", r'Trace.follow(table, "part-begun", number); \g<0>')
 edit("PartUploads", r"arrivals.note\(number, part\);", r'\g<0> Trace.mark(table, "part-saved", number);')
 edit("PartUploads", r"Request request = Request.of\(caller, new Finish\(id, parts\)\);", r'Trace.mark(table, "commit-asked", parts); \g<0>')
