@@ -145,3 +145,19 @@ Batches took 12 to 27 ms at the median and 25 to 75 at p99 in each 2 s of a repl
 - One run's observer was 17 s late, so an upload opened before its model was told. The benchmark reported that as one wrong result.
 - To mend that we stopped telling the model at all, and the 13 replaces then had 6,680 findings. But for 14 about the uploads' own opening, all lay within 12 versions of an upload's commit, which the model judged by the old file. The change was taken back.
 - In the late run the hosts withheld 2.5 and 1.4 cores from the two committers. With one of them frozen, the other could not carry 4,000 edits a second. Edits waited for up to 28 s, and the backlog outlasted the run. Two serving nodes that had lost 2.5 cores kept lookups waiting for 7 s, and never called themselves slow.
+
+## One hop for the Java client
+
+It is not built. A client that goes straight to a shard's holder must know each key's shard, and the hash's seed is [the cluster's secret](shard-lookups.md#routing-by-key-in-the-client).
+It could instead send all keys to one holder of each of the six groups of shards. Those are at different versions nearly always, so it would have to lay one holder's edits over the others' rows of the file, with the format's code.
+
+To see what that could gain, we drew lookups from the measured echoes of the 20 serving nodes. Half need one holder and half five or six, and a hedge leaves after 10 ms. The model takes the machines' stalls to be independent, and adds no work.
+
+| Median and p99, ms | The first table's runs | The runs with faults |
+|---|---|---|
+| One echo | 3.2, 36 | 2.3, 21 |
+| Two hops, of which the first isn't hedged, as for a Redis client | 11.4, 45 | 6.9, 28 |
+| Two hedged hops, as for the Java client | 11.4, 31 | 6.8, 23 |
+| One hedged hop | 6.8, 22 | 3.9, 16 |
+
+So one hop would save 3 to 5 ms at the median and 7 to 9 at p99. The Java client's measured p99 was 60 to 220 ms, far above what its two hops explain, so its wandering among lagging holders was mended first.
