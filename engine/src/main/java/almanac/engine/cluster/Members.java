@@ -525,8 +525,10 @@ public final class Members {
         }
     }
 
+    /** This node's pings to itself pass none of its queues. Two busy committers would each take itself for the prompt one. */
     private boolean isAnyCommitterPunctual() {
-        return with(Role.COMMIT).stream().anyMatch(node -> isLive(node) && !late.contains(node));
+        return with(Role.COMMIT).stream()
+                .anyMatch(node -> !node.equals(calls.self()) && isLive(node) && !late.contains(node));
     }
 
     /**
