@@ -1,6 +1,6 @@
 # Where the time goes on many machines
 
-A model designed, wrote and measured this. It follows [the runs of 0.3.0](cluster-limits.md).
+A model designed, wrote and measured this. It follows [the runs of 0.3.0](cluster-limits.md). [The second table](#the-second-table-a4f7f7eb) is the newest.
 
 ## The questions for separate machines
 
@@ -161,3 +161,65 @@ To see what that could gain, we drew lookups from the measured echoes of the 20 
 | One hedged hop | 6.8, 22 | 3.9, 16 |
 
 So one hop would save 3 to 5 ms at the median and 7 to 9 at p99. The Java client's measured p99 was 60 to 220 ms, far above what its two hops explain, so its wandering among lagging holders was mended first.
+
+## The second table: a4f7f7eb
+
+A third set of machines ran fdf5a5f0 and a4f7f7eb in turn, three times each. Every turn had a new cluster, the whole load and two replaces. The builders had 4 cores. The new build has all other work of that morning too.
+No answer was wrong or lost. The sender's bare link gave 715 MB/s. The stores' gave 63 to 335, with a mean of 184, and their disks 219 to 425.
+
+| Medians of six replaces; latencies are of the worst 10 s, in ms | fdf5a5f0 | a4f7f7eb | Target |
+|---|---|---|---|
+| **Live, s** | 15.8 | **14.0** | 9.2, which is twice the link's 4.6 |
+| Each turn's two | 20.3, 19.9; 14.6, 13.9; 16.0, 15.6 | 15.7, 14.8; 14.0, 13.9; 13.9, 13.4 | |
+| A bare echo, p99 | 17 | 9 | |
+| A lookup in the replaced table: typical, slowest 1% | 5.8, 40 | 4.7, **18**; 43 at worst | The echo's plus 2 |
+| A lookup in another, slowest 1% at the worst generator | 94 | **72**, and 10 in the turn when no generator was starved | The same |
+| An edit of the replaced table is acknowledged | 21, 79 | 20, 60 | |
+| It is visible on all 18 holders | 88, 225 | 51, **148**; 92 at best and 256 at worst | 100 |
+| Of that, from the last holder's hearing of it to showing it, at the median | 33 | 15 | |
+| An edit of another table is visible, slowest 1% | 170 | **161** | 100 |
+
+**Part of that difference is the hosts'.** They were calmer in the new build's turns, as the echo shows, and in the first turn of the old build the sender had lost 2 cores. In the second pair, the replaces took equally long.
+Lookups took about twice the echo in both builds, so nothing shows that they gained.
+
+| The new build's limits | Seconds | How it is counted |
+|---|---|---|
+| The sender's link | 4.6 | The file packs to 3.3 GB |
+| The stores' links | 6.3 for two replicas, and 9.5 for three | 3.5 GB of row files, over six nodes at their mean rate |
+| The sender's cores | 8.1 | It takes 65 core-seconds, with its tunnel |
+
+| Phase, in seconds from the start | Machines | Half had finished | 90% | The last | Why the last were last |
+|---|---|---|---|---|---|
+| The first part begins | 4 builders | 1.4 | 1.4 | 1.4 | The command's start |
+| The last byte leaves | 1 sender | | | 11.2 | Its cores, and its 40 parts in flight |
+| Parts are saved | 4 builders | 12.0 | 12.2 | 12.2 | The last parts' puts |
+| All replicas are written | 6 stores | 12.6 | 13.8 | 13.8 | A slower machine, which nobody awaits |
+| Shards are fetched | 18 holders | 12.3 | 12.3 | 12.3 | There is no tail |
+| Shards are indexed | 18 holders | 13.4 | 13.6 | 13.7 | Slower machines |
+| The rebase and the swap | 1 builder | | | 13.9 | |
+| Live | 18 holders | 13.9 | 13.9 | 14.0 | There is no tail |
+
+| Until 90% had their shards | Computing | Sending | Withheld by the host | Waiting for the disk | Idle | What it waited for |
+|---|---|---|---|---|---|---|
+| Sender | 59% | 8% | 2% | 0 | 30% | Its own start, and the last parts' replies. While it sent, about 4 threads were queued |
+| Builder | 44% | 16% | 4% | 0 | 36% | A part spent about half of its time on its bytes, and 45% on its put |
+| Store | 19% | 28% | 10% | 2% | 41% | Puts, and its cores: 1.4 threads were queued |
+| Serving node | 20% | 18% | 4% | 0 | 58% | Files |
+
+| The last pair's faults, one run each | Live, s: old, new | The longest edit, s: old | New |
+|---|---|---|---|
+| A committer frozen | 16.6, 16.6 | 1.8 | **1.4** |
+| A committer ten times slower | 16.2, 20.2 | 1.7 | 0.98 |
+
+The 20.2 s were not traced. In that turn the committers had one later change: neither counts itself as the prompt one beside which the other is late.
+We made it after one cold start of the new build had a backlog for 10 s, but the old build's next start had as many silent edits. It stays, since two busy committers could otherwise each keep the other's tables.
+
+## What stands in the way
+
+| Target | Obstacle | Measurement |
+|---|---|---|
+| 9.2 s | The sender's cores. zstd takes 36 of its 65 core-seconds, and no setting of it was faster on digits | Those cores need 8.1 s. The start takes 1.4 s before them, and the last parts, the index and the commit 2.8 after |
+| | The sender still tries plain bytes whenever its packers are busy | It sent 3.7 to 4.5 GB where 3.3 would do |
+| Lookups within the echo's p99 plus 2 ms | A lookup in shards crosses two links and meets up to six machines | It takes twice the echo. [One hop](#one-hop-for-the-java-client) would save 7 to 9 ms |
+| Edits visible in 100 ms | An edit crosses six links in a row: to the committer, the store and the pointer group, and then the feed, the read of its pack and the lookup | The acknowledgement alone takes 60 ms at p99. In the calmest turn, edits were visible in 92 and 110 |
+| Edits resume within 1 s of a committer's freezing | Noticing takes 0.4 to 0.5 s. The successor then has 1,000 waiting edits, tables that it doesn't know, and code to compile anew | Its four cores are full for 2.5 s, and the compilers take a third of them |
