@@ -106,7 +106,7 @@ A put of 14 MB took 1.8 s on average and once 21 s, which is what the least rate
 |---|---|
 | An edit waited for up to four reads in a row | A holder reads each commit as soon as it hears of it, and takes all that have arrived in one step (`CommitQueues`). The feed already named every commit, but the mirror showed only the last of each answer |
 | Puts waited for slow store nodes, which an object's name decides | The builder draws eight names for a row file, and takes the one whose two quickest holders are least busy. No format or rule of the store changes |
-| The sender stopped packing | Its first trial of plain bytes won against packers that shared their cores with the compiler. Later trials were ties, decided by noise. Packing now wins whenever its threads have time to spare |
+| The sender stopped packing | By our reading of the code, its first trial of plain bytes won against packers that shared their cores with the compiler, and noise decided the later ones. Packing now wins whenever its threads have time to spare |
 | The Java client's lookups took 13 ms at the median, against 6 to 9 sent straight to a holder | Each lookup that waited for an edit's version moved its table to the next holder, so the others met holders that lagged too. A table now moves only to a holder that has given its newest version |
 | With a frozen committer, the Java client would send only 256 edits elsewhere at a time (read in the code) | That bound is for outages, and no longer holds while another node saves edits |
 | A committer that ran only for moments kept its tables for over 2 s in the simulation | [Callers judge it by its late pings](bugs/weaker-documents.md) |
@@ -213,6 +213,8 @@ Lookups took about twice the echo in both builds, so nothing shows that they gai
 
 The 20.2 s were not traced. In that turn the committers had one later change: neither counts itself as the prompt one beside which the other is late.
 We made it after one cold start of the new build had a backlog for 10 s, but the old build's next start had as many silent edits. It stays, since two busy committers could otherwise each keep the other's tables.
+
+Ten replaces of 100 million rows at once took 46.5 s with the new build, in one run from three senders. The stores' bare links need 32 s for three replicas, and no host starved a store this time. So it can't be set beside the 83 s above.
 
 ## What stands in the way
 
