@@ -1,5 +1,6 @@
 package almanac.server.config;
 
+import almanac.engine.cluster.RemoteZones;
 import almanac.engine.core.Limit;
 import java.util.List;
 import java.util.function.Predicate;
@@ -37,9 +38,9 @@ public final class KnownSettings {
             new Setting("default_copies", number(1, 1000), "3", "How many copies a new table gets."),
             new Setting(
                     "remote_zones",
-                    TEXT,
+                    new Values("names of zones, separated by commas", KnownSettings::namesZones),
                     "None",
-                    "The zones that are far away and only serve, separated by commas. No commit waits for them."),
+                    "The zones that are far away and only serve. No commit waits for them."),
             new Setting(
                     "remote_copies",
                     number(1, 1000),
@@ -234,6 +235,11 @@ public final class KnownSettings {
 
     private static List<String> names() {
         return ALL.stream().map(Setting::name).sorted().toList();
+    }
+
+    private static boolean namesZones(String value) {
+        return RemoteZones.parse(value, RemoteZones.DEFAULT_COPIES).names().stream()
+                .allMatch(NodeConfig.ZONE.asMatchPredicate());
     }
 
     private static Setting tenantLimit(Limit limit, String meaning) {

@@ -29,7 +29,7 @@ public record NodeConfig(
         @Nullable Integer raftPort,
         @Nullable String zone,
         @Nullable String listen) {
-    private static final Pattern ZONE = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+    static final Pattern ZONE = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
     public NodeConfig {
         if (dir != null && LocalPaths.looksRemote(dir)) {

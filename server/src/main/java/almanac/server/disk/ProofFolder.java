@@ -96,6 +96,11 @@ public final class ProofFolder {
         }
     }
 
+    /** Two processes of a machine find each other's proofs only if this is the same. */
+    public String place() {
+        return String.valueOf(folder);
+    }
+
     /** Whether something else has deleted a proof that is in use, as systemd does at a user's last logout. Begin it again then. */
     public boolean wasDeleted(String name) {
         return folder != null && begun.contains(name) && Files.notExists(folder.resolve(name));

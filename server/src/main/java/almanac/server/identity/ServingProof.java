@@ -36,14 +36,17 @@ public record ServingProof(ProofFolder folder, Witness witness) implements Proof
         }
     }
 
-    /** A container has no id as a rule, and may keep its name on another host. A clone may have the id of its original. */
+    /**
+     * A container has no id as a rule, and may keep its name on another host. A clone may have the id of its original. A process whose proofs are in
+     * another place can't void those of the last, so it too counts as on another machine.
+     */
     @Override
     public int machine() {
         try {
             String id = Files.readString(Path.of("/etc/machine-id")).strip();
             if (id.matches("[0-9a-f]{32}")) {
-                return ByteBuffer.wrap(Sha256.of(id + Files.readString(Path.of("/proc/sys/kernel/hostname"))))
-                        .getInt();
+                String host = Files.readString(Path.of("/proc/sys/kernel/hostname"));
+                return ByteBuffer.wrap(Sha256.of(id + host + folder.place())).getInt();
             }
         } catch (IOException _) {
             // It then passes for another machine, which is safe.

@@ -32,6 +32,17 @@ class KnownSettingsTest {
                 .isEqualTo(read("\"history_seconds\": 60").digest());
     }
 
+    @Test
+    void aRemoteZoneWithANameThatNoZoneCanHaveIsRefused() throws Exception {
+        for (String value : new String[] {"\"eu us\"", "\"eu;us\"", "\"@eu\"", "\"[eu,us]\""}) {
+            assertThatThrownBy(() -> read("\"remote_zones\": " + value))
+                    .hasMessageContaining("remote_zones must be names of zones");
+        }
+        assertThat(read("\"remote_zones\": \"us, eu-1\"").remoteZones().names())
+                .containsExactly("eu-1", "us");
+        assertThat(read("\"remote_zones\": \"\"").remoteZones().names()).isEmpty();
+    }
+
     private ClusterConfig read(String setting) throws Exception {
         return ClusterConfig.read(
                 Files.writeString(folder.resolve("cluster.json"), "{\"nodes\": [], \"settings\": {" + setting + "}}"));
