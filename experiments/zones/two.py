@@ -1,4 +1,4 @@
-"""two.py FOLDER SHARDS. Two remote zones, of two nodes and of one. During a cut, tables are changed in many ways at home, and remote nodes restart on
+"""two.py FOLDER. Two remote zones, of two nodes and of one. During a cut, tables are changed in many ways at home, and remote nodes restart on
 old and empty disks. Every answer is held against the export of its version, and `almanac enrich` runs in a remote zone throughout."""
 from common import *
 import csv, io, threading
@@ -37,7 +37,7 @@ def feed():
 enrich = None
 try:
     r.network([H, E, U], {(H, E): 80, (H, U): 120, (E, U): 160})
-    r.cluster([(H, 'pointer,store,commit,build,serve@home')] + [(E, 'serve@eu')] * 2 + [(U, 'serve@us')], remote_zones='eu,us', default_copies=1, default_shards=sys.argv[2])
+    r.cluster([(H, 'pointer,store,commit,build,serve@home')] + [(E, 'serve@eu')] * 2 + [(U, 'serve@us')], remote_zones='eu,us', default_copies=1)
     assert r.ready(); core, eu, us = r.having('commit')[0], r.having('serve', E), r.having('serve', U); far = eu + us
     r.call(core, 'PUT', '/v1/tenants/acme', {})
     for table in TABLES: write('POST', table, '/replace', file(1))

@@ -38,8 +38,7 @@ class KnownSettingsTest {
             assertThatThrownBy(() -> read("\"remote_zones\": " + value))
                     .hasMessageContaining("remote_zones must be names of zones");
         }
-        assertThat(read("\"remote_zones\": \"us, eu-1\"").remoteZones().names())
-                .containsExactly("eu-1", "us");
+        assertThat(read("\"remote_zones\": \"us, eu-1\"").remoteZones().names()).containsExactly("eu-1", "us");
         assertThat(read("\"remote_zones\": \"\"").remoteZones().names()).isEmpty();
     }
 
