@@ -94,10 +94,13 @@ final class LocalTables {
         loop.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** Gives a node that long to say whether the folder's tables are of its cluster, before they can answer. Any thread. */
+    /**
+     * Gives a node that long to say whether the folder's tables are of its cluster, before they can answer. If one has refused the token
+     * already, they are gone when this returns. Any other thread.
+     */
     void awaitIdentity(long nanos) throws InterruptedException {
         if (room.usedBytes() > 0) {
-            loop.execute(this::tick);
+            var unusedTick = loop.submit(this::tick).await();
             var unused = heardOfIdentity.await(nanos, TimeUnit.NANOSECONDS);
         }
     }

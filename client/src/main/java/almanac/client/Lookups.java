@@ -61,8 +61,9 @@ public final class Lookups implements AutoCloseable {
                 lanes.stream().map(lane -> lane.connect(routes.someNearest())).toArray(CompletableFuture<?>[]::new);
         try {
             awaitEnd(CompletableFuture.allOf(connected));
-            if (local != null && !routes.someNearest().isEmpty()) {
-                local.tables.awaitIdentity(options.deadline().toNanos() / 2);
+            if (local != null) {
+                local.tables.awaitIdentity(
+                        routes.someNearest().isEmpty() ? 0 : options.deadline().toNanos() / 2);
             }
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();

@@ -78,6 +78,9 @@ public final class EnrichCommand extends ClientCommand {
     int waitSeconds = 10;
 
     private final Map<String, Long> failures = new TreeMap<>();
+    private long lineNumber;
+    private long otherLines;
+    private long firstOtherLine;
 
     @Override
     protected Exit run(Almanac almanac) throws IOException {
@@ -95,6 +98,7 @@ public final class EnrichCommand extends ClientCommand {
                     .iterator();
             try {
                 for (EventLine line : lines) {
+                    count(line);
                     line.write(line.isEvent() ? plan.fieldsFor(checked(events.next())) : Map.of(), out);
                 }
             } finally {
@@ -103,7 +107,18 @@ public final class EnrichCommand extends ClientCommand {
         }
         failures.forEach((code, count) -> System.err.println(
                 "almanac: " + count + (count == 1 ? " event" : " events") + " passed with the error " + code));
+        if (otherLines > 0) {
+            System.err.println("almanac: " + otherLines + (otherLines == 1 ? " line" : " lines")
+                    + " passed unchanged, for not being one JSON object in UTF-8. The first is line " + firstOtherLine);
+        }
         return Exit.OK;
+    }
+
+    private void count(EventLine line) {
+        lineNumber++;
+        if (!line.isEvent() && !line.isBlank() && otherLines++ == 0) {
+            firstOtherLine = lineNumber;
+        }
     }
 
     /** A token that doesn't work would fail every later event too. */

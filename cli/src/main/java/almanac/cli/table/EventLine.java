@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CodingErrorAction;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
 record EventLine(byte[] bytes, @Nullable Map<String, String> texts) {
     /** @param paths of the values to note, and of the objects that those are in */
     static EventLine of(byte[] bytes, Set<String> paths) {
-        try (JsonParser parser = JsonMapper.shared().createParser(new String(bytes, UTF_8))) {
+        try (JsonParser parser = JsonMapper.shared().createParser(decode(bytes))) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 return new EventLine(bytes, null);
             }
@@ -35,6 +38,10 @@ record EventLine(byte[] bytes, @Nullable Map<String, String> texts) {
 
     boolean isEvent() {
         return texts != null;
+    }
+
+    boolean isBlank() {
+        return decode(bytes).isBlank();
     }
 
     /** Empty if it has no such plain value. The number 10.10 is another key than 10.1. */
@@ -65,6 +72,23 @@ record EventLine(byte[] bytes, @Nullable Map<String, String> texts) {
             at--;
         }
         return at;
+    }
+
+    /** Bytes that aren't UTF-8 become half of a surrogate pair, which no row's key has. One may well have U+FFFD. */
+    private static String decode(byte[] bytes) {
+        String text = new String(bytes, UTF_8);
+        if (text.indexOf('\uFFFD') >= 0) {
+            try {
+                text = UTF_8.newDecoder()
+                        .onMalformedInput(CodingErrorAction.REPLACE)
+                        .replaceWith("\uDC00")
+                        .decode(ByteBuffer.wrap(bytes))
+                        .toString();
+            } catch (CharacterCodingException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+        return text.startsWith("\uFEFF") ? text.substring(1) : text;
     }
 
     private static void readObject(JsonParser parser, String prefix, Set<String> paths, Map<String, String> texts) {

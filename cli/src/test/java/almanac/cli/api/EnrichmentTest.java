@@ -12,6 +12,7 @@ import almanac.client.EnrichmentPlan;
 import almanac.client.Match;
 import almanac.client.Table;
 import almanac.client.UploadOptions;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -135,6 +136,38 @@ class EnrichmentTest extends ApiContract {
                 installed.start(Map.of("ALMANAC_TOKEN", "wrong"), command).finish();
         assertThat(refused.exit()).isEqualTo(Exit.DENIED.code());
         assertThat(refused.out()).isEmpty();
+    }
+
+    @Test
+    void commandReadsPastAByteOrderMarkMissesDamagedKeysAndCountsWhatIsNoEvent(@TempDir Path home) throws Exception {
+        almanac.table(tenantName, "cafes").replace(Csv.of("host,team\nweb,red\ncaf\uFFFD,red\n"));
+        Installation installed = Installation.in(home);
+        // Each letter is one byte: a byte order mark, a key in Latin-1, and the UTF-8 of the replacement character.
+        String events = """
+                \u00EF\u00BB\u00BF{"host":"web"}
+
+                {"host":"caf\u00E9"}
+                {"host":"web","load":NaN}
+                {"host":"caf\u00EF\u00BF\u00BD"}
+                text
+                """;
+        Files.writeString(installed.home().resolve("events"), events, StandardCharsets.ISO_8859_1);
+
+        Installation.Result result = installed.ok(
+                Map.of("ALMANAC_TOKEN", http.token()),
+                "enrich h:cafes=host --tenant %s --wait 60 --url %s < events > enriched"
+                        .formatted(tenantName, admin.node()));
+
+        assertThat(Files.readString(installed.home().resolve("enriched"), StandardCharsets.ISO_8859_1))
+                .isEqualTo("""
+                \u00EF\u00BB\u00BF{"host":"web","h_version":1,"h_row":{"host":"web","team":"red"}}
+
+                {"host":"caf\u00E9","h_version":1,"h_row":null}
+                {"host":"web","load":NaN}
+                {"host":"caf\u00EF\u00BF\u00BD","h_version":1,"h_row":{"host":"caf\u00EF\u00BF\u00BD","team":"red"}}
+                text
+                """);
+        assertThat(result.err()).contains("2 lines passed unchanged", "The first is line 4");
     }
 
     private Enriched<Event> answered() throws Exception {

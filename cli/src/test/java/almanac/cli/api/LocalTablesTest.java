@@ -26,6 +26,7 @@ import almanac.client.Token;
 import almanac.client.UploadOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -324,10 +325,11 @@ class LocalTablesTest extends ApiContract {
         assertThat(holds(folder, "Apple")).isTrue();
         writer.revokeToken(tenantName, token.id());
 
-        Lookups second = client(token.secret()).openLookups(LOCAL.withLocalFolder(folder));
+        Lookups second =
+                client(token.secret()).openLookups(LOCAL.withLocalFolder(folder).withDeadline(Duration.ofMinutes(1)));
 
+        assertThat(second.localStats().tables()).as("before its first lookup").isEmpty();
         Installation.await("it is empty", () -> !holds(folder, "Apple"));
-        assertThat(second.localStats().tables()).isEmpty();
     }
 
     @Test
