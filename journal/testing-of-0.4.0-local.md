@@ -26,12 +26,12 @@ I left this open. A cap on empty lists in the client would cost a round trip for
 |---|---|
 | `erasure.py` | Purges of uploaded, edited and replaced rows, a removed column, a drop, a table and a tenant made again, and a revocation. Each with the client connected, stalled and killed. The cells left the folder within 1.7 s, and a dump of the live heap had none |
 | `keys.py` | Exact, folded, composite and CIDR keys, 6,000 spellings a table, after a load, after edits and from the folder. `get` and the enricher agreed with HTTP on all |
-| `cuts.py` | Edits, replaces and purges under stalls, resets and kills of the client, and a restart of each serving node. 113,000 answers: none wrong, going back, or over 5 s old without `stale`. Failures took at most 50 ms |
+| `cuts.py` | Edits, replaces and purges under stalls, resets and kills of the client, and a restart of each serving node. 177,000 answers in two runs, 6,400 of them stale: none wrong, going back, or over 5 s old without `stale`. Of 214 failures, four took 52 to 127 ms, all while a build shared the cores |
 | `folder.py` | Flipped bits, cut and swapped files, another token, two processes, the lease and a token's expiry across a restart, and growth past the budget and `follow_max_bytes` |
 | `recovery.py` | A recovery from an older backup, under running clients and a stopped one. Lost rows and tables left their folders, and a lost `minVersion` got `version_expired` |
 | `lines.py` | Numbers as keys, nested fields, lines of 40 and 70 MiB, hostile tenants' names, a closed pipe and a full disk. No event was lost or changed. The line of 70 MiB ends the run with an error |
 
-My first check of `changes?rows=true` met plain `replace` entries. That is by design: only three earlier files are kept, so the versions before older uploads had expired.
+My first check of `changes?rows=true` met plain `replace` entries. That is by design: only three earlier files are kept, so the versions before older uploads had expired. With `history_uploads=1000`, the feed rebuilt two tables exactly at the end of each of 38 pages.
 
 ## Not tried
 
