@@ -90,4 +90,8 @@ One run each of eb81db36 under the whole plain load. **All miss their targets, a
 | `--aged 26M` | 13.4 | 5.7 | 8.6 | 104 | Meeting the 26 million edits takes 6.2 s after the index |
 | `--standing-merges 720`, with 3.6 cores lost to the host | 11.9 | 6.5 | 5.3 | 75 | Meeting the 7.2 million merged keys takes 3.6 s after the index, with 11 cores idle |
 
+**The race of ten minutes** (`--pace 600`, with 182,000 edits of the table) ran once, as a machine's first run. It was live 2.23 s after its last byte, against a target of 2, and none of 389 million answers was wrong.
+Over the whole run, lookups had a p99 of 4.7 ms and edits one of 52. But the worst window, the 57th of 61, missed both guards, with 86 and 436 ms, and the generator itself was 43 ms late at worst.
+The cores waited 330 s for the host in that run. It was not sampled, so I can't say that this was the cause.
+
 The top of the hour was not run.
