@@ -41,3 +41,25 @@ An interrupted restart could leave a node that was still stopping. The next run 
 Records are listed by reflection, from every call, every family of the map and every type that is given to `Cbor`. Hand-coded messages have no shape to reflect on, so the listing takes, from the class files,
 the sequence of fields that each method writes. A renamed method then changes the listing too. That is the price of not relying on an author to remember a version number.
 It sees no change of meaning, and no bytes that are packed into an array by hand, such as a row file's. The checker's upgrade and the frozen archives are there for those.
+
+## The proof
+
+The older build was 0b212b83. The newer was that commit with [reading the past](../experiments/past/README.md), whose level 7 adds a record, a field of a call and a rule of the cleaner.
+Each run had three cores of the shared machine for all its nodes and its load, so the checker's rates were divided, and all but the first run had no optimizing compiler. None was at full size.
+
+| Run | Nodes | Steps | Wrong answers | Failed calls of the Java client | Longest edit in each step |
+|---|---|---|---|---|---|
+| `upgrade`, a sixth of the load | 3 with all roles | Forward, back, forward, finish | 0 | 0 | 0.56, **1.86**, **1.08**, 0.73 s. Before any restart: 1.70 s |
+| `upgrade`, a fifteenth | The same | The same | 0 | 0 | 0.38, 0.25, 0.55, 0.27 s. Before: 0.48 s |
+| `upgrade_under_faults`: 7 pauses, 5 kills, and each command killed | The same | The same | 0 | 0 of the steady client's | 3.92, 0.71, 0.70, 0.51 s |
+| `upgrade` of `check-hosts`: 16 cuts, and kills in place of stops | 5 hosts, restarted on the command's orders | The same | 0 | Not judged | Stalls of up to 3.9 s, in cuts |
+| [Kubernetes' controller](../experiments/rolling-update/README.md), with TLS | The manifests' 10 | Forward, finish | 0 | 0 | **1.10 s** once, and else at most 0.58 s |
+
+The first three had a backup following and eight uploads in parts open throughout. In the first, three JVMs' compilers filled the cores, and edits passed a second before anything was restarted.
+So the bound of 1 s was met once and missed twice, on cores that were starved both times. A run on a calm machine is owed. No run had systemd or a container.
+
+Under faults the command gave up twice, when a node that it needed had been killed, and succeeded when it was run again.
+
+The first check of the client was wrong: it counted lookups that the workload makes on purpose for a version to come. It now excuses only those whose version no reply had shown, and the records were judged again.
+
+The pointer service's tests, run beside one of these, found [a deadlock in Ratis's close](bugs/pointer-member-hangs-as-it-stops.md).

@@ -81,7 +81,7 @@ final class Outages {
                 checkPlannedChange(fault, during, report);
             }
             if (fault.kind().equals(UPGRADE)) {
-                checkLibrary(fault, during, report);
+                checkLibrary(fault, during, calls, report);
             }
             if (fault.kind().equals(LOST_ZONE) || fault.kind().equals(CUT_ZONE)) {
                 checkWritesGoOn(fault, during, report);
@@ -173,18 +173,23 @@ final class Outages {
     }
 
     /** Every call of the client library gets its answer, be it a write or an export. Only its exceptions name their class. */
-    private static void checkLibrary(Fault fault, List<Call> during, Report report) {
+    private static void checkLibrary(Fault fault, List<Call> during, List<Call> all, Report report) {
         for (Call call : during) {
             boolean isOfLibrary = call.reply().path("copy").asString("").equals("client")
                     || call.reply().at("/error/message").asString("").startsWith("almanac.client.");
-            // The workload also asks for versions to come, and whether those are rightly refused is another check.
-            boolean mayBeEarly = call.request() instanceof Request.Lookup lookup
-                    && lookup.minVersion() > 0
-                    && call.code().equals("version_not_reached");
-            if (isOfLibrary && !mayBeEarly) {
-                report.check(Promise.PLANNED_STOPS, call.settled(), () -> fault + ": " + call);
+            if (isOfLibrary) {
+                report.check(Promise.PLANNED_STOPS, call.settled() || isEarly(call, all), () -> fault + ": " + call);
             }
         }
+    }
+
+    /** The workload also asks for versions that no reply has yet shown. */
+    private static boolean isEarly(Call call, List<Call> all) {
+        return call.request() instanceof Request.Lookup lookup
+                && call.code().equals("version_not_reached")
+                && all.stream()
+                        .filter(other -> other.status() == 200 && other.endMicros() < call.startMicros())
+                        .noneMatch(other -> other.table().equals(call.table()) && other.version() >= lookup.minVersion());
     }
 
     /** Late in the fault, edits and uploads are both committed. */
