@@ -40,3 +40,29 @@ These tests lost `@KnownBug` by asserting a weaker outcome, so the manual must g
 - `ReplayTest`: an undo names the keys that it is unsure of, and doesn't bring their edits back.
 - `RerunTest`: a rerun without a key or a state folder commits again, and keeps later merges.
 - `ErasedBytesTest` and `LogFailureTest`: an erasure waits until an operator gives up the damaged object.
+
+## A second check, from fdf5a5f0 to 9d7f9dc3
+
+Another model, which wrote none of these changes, read them. It ran no test against a broken build. Of the simulation's model of columns it read the rules and the diffs, but not `ColumnHistoriesTest`, the simulation's `ColumnIds` or the reference model.
+
+| Change | Verdict |
+|---|---|
+| `EditAdmissionTest`: with no work ending at all, a held edit is refused after 10 s, where it was 2 s (12b46472) | **Looser, with cause.** That is now a pause, which is waited out. The case takes its time from the product's constant, so it would pass with any patience. A new case holds the 2 s, within 100 ms, for a tenant that is stuck while others' work ends |
+| The other cases of `EditAdmissionTest` and `PipelineTest` | Only added to |
+| `HardQuotasTest`: added columns take no bytes, where they had to stay within the quota | **Narrower, with cause.** The change writes no row, and uploads that race for the quota keep their test. But a later fold pads the rows without asking the quota, and no test bounds that. It is now in the known issues |
+| `MixedLookupsTest` sleeps 11 s, where it slept 4 s | Sound. The time is simulated, and the counts must still be exact. Keys are now reported when usage is asked for, and the test's own listener never asks. So it no longer shows that a report comes sooner |
+| The checker: a write starts at its first attempt that didn't get 429 | **Stricter.** A later start leaves fewer versions that can explain its outcome, so a refused attempt that wrote all the same can now show. Uploads keep their first start |
+| The checker's local client is exempt from `LOOKUPS_GO_ON`, `PLANNED_STOPS` and the delays of lookups | No old route is exempt, and its answers are checked like the others. But it takes a fifth of those readers' lookups, and **nothing in the checker fails if it stops answering**, but for the erasures' own tables. `OutageTest` has that promise |
+| The checker's `surge` | Stricter: four tables, requests of many edits, a frozen committer, and every key is checked. It lasts 8 s and the freeze, where it lasted 10 s. As before, it skips the check if its own last write or lookup fails |
+| The checker's `Erasures`, reviews, upgrades and sides | Only added to. A lookup in a review isn't judged while any edit may conflict with it |
+| The checker's `ColumnIds`, `RulesTest`, `ColumnChangesTest` and `HandEditsTest` | They follow the break that gave columns ids. Each refusal that went is replaced by an assertion of where the cell or the rule ends up |
+| `AddedColumnsTest` lost its case by request, and `LaggingMirrorTest` uses a restore | Sound. A change of columns rewrites no edit, and is no builder's commit |
+| The simulation's `Ledger`: an upload that must fail for its columns may get one of four other refusals | Wider, with cause: it must still be refused |
+| `Ledger`: a file that is saved as edits across a drop may get `schema_mismatch` | **Wider.** It allows a refusal that the model can't derive, but no wrong commit |
+| `Replaced`: the first file after a change of columns need not be a repeat | Wider than the engine's rule, which says that it is none. Rows are compared either way |
+| `Replies`: a dry run may fit the table before or after a purge at its version | Wider, with cause: both have that version |
+| `FeedHistoriesTest` accepts `unknown_column` when it sets a rule | Follows the break, but doesn't check that the column had gone |
+| `ShardedFileTest` puts its nodes in one zone | Narrower, with cause: files are passed on only within a zone |
+| `BulkCoresTest`, `HeapPagesTest` and the benchmark's `CheckerTest` | They pin new numbers or a new loop, as exactly as before |
+| `SlowNodesTest` lost a `@KnownBug` | Stricter |
+| `PointerGroup` leaves the record `level` out, and `Aftermath` an upload in review | Sound. Neither is a leftover |

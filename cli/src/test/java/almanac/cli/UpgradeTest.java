@@ -139,6 +139,9 @@ class UpgradeTest {
         Path folder = cluster.config().folderOf(cluster.config().node("node-3"));
         Installation.await("the folder bears the level", () -> FolderLevel.of(folder.resolve("store")) == NEW);
         assertThat(startByHand(older, "node-3")).contains("too old");
+        assertThat(older.run("cluster restart" + dir).expect(Exit.FAILED).err())
+                .contains("too old")
+                .doesNotContain("Starting");
 
         FileUtils.deleteFully(folder);
         assertThat(older.run("up" + dir).expect(Exit.FAILED).err()).contains("too old");

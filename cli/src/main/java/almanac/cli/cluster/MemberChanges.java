@@ -166,9 +166,6 @@ public final class MemberChanges implements AutoCloseable {
 
     /** The same for the nodes that run another release than this command, be it older or newer. The level stays. */
     public List<NodeConfig> upgrade() throws IOException, InterruptedException {
-        for (NodeConfig node : processes.readFile().nodes()) {
-            OwnRelease.requireFit(node, watch.seenBy(node));
-        }
         return restart(Scope.OTHER_RELEASES);
     }
 
@@ -192,6 +189,9 @@ public final class MemberChanges implements AutoCloseable {
     }
 
     private List<NodeConfig> restart(Scope scope) throws IOException, InterruptedException {
+        for (NodeConfig node : processes.readFile().nodes()) {
+            OwnRelease.requireFit(node, watch.seenBy(node));
+        }
         RollingRestart restart = new RollingRestart(machines, watch, calls, force, scope);
         restart.revive(processes.readFile());
         Membership members = calls.welcome().members();
