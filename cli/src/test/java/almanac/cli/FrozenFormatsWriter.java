@@ -66,6 +66,10 @@ class FrozenFormatsWriter {
     private static final String PORTS = ACME + "/tables/ports";
     private static final String FED = ACME + "/tables/fed";
     private static final String NEW = ACME + "/tables/new";
+    private static final String STANDING = ACME + "/tables/standing";
+    private static final String AGREED = ACME + "/tables/agreed";
+    private static final String RESHAPED = ACME + "/tables/reshaped";
+    private static final String REVIEWED = ACME + "/tables/reviewed";
     private static final int LARGE_ROWS = 3600;
     private static final int LARGE_BYTES = 10_000;
     private static final int WIDE_ROWS = 300;
@@ -80,13 +84,18 @@ class FrozenFormatsWriter {
     private String openOnLarge;
     private String openOnNew;
     private String wrongFile;
+    private String sender;
+    private String changeOfColumns;
+    private String inReview;
     private int writes;
 
     @Test
     void write(@TempDir Path home) throws Exception {
         String release = requireNonNull(System.getProperty("release"), "name the release with -Drelease");
         Installation almanac = Installation.in(home);
-        config = FrozenFormatsTest.create(home.resolve("cluster"), Map.of("compress_data_files", "true"));
+        config = FrozenFormatsTest.create(
+                home.resolve("cluster"),
+                Map.of("compress_data_files", "true", "remote_zones", "far", "remote_copies", "1"));
         PointerService.format(config, config.nodes().getFirst());
         LocalCluster cluster = LocalCluster.open(config.folder());
         Path frozen = Files.createDirectory(home.resolve("frozen"));
@@ -98,11 +107,15 @@ class FrozenFormatsWriter {
             writeLargeTable();
             writeNotes();
             writeMerges();
+            writeStandingMerges();
+            writeAgreement();
+            writeChangedColumns();
             // A restart puts all this in the pointer's snapshot, and leaves the packs to be folded.
             cluster.down();
             cluster.up();
             awaitObjects("segment/");
             writePurgedTable();
+            writeReview();
             String open = writeTheLatest();
             almanac.ok("backup frozen/backups --dir cluster");
             addRareRecords();
@@ -112,6 +125,8 @@ class FrozenFormatsWriter {
             FrozenFormatsTest.copy(config.folder(), frozen.resolve("cluster"));
             cluster.up();
             goOn(open);
+            goOnWithMergesAndSenders();
+            goOnWithColumnsAndReview();
         } finally {
             cluster.retire();
         }
@@ -236,6 +251,51 @@ class FrozenFormatsWriter {
         write("POST", FED + "/merge", "k,v,note\nedited,4,merged\n");
     }
 
+    /** A merged row and a merged removal, which have already outlasted one file. */
+    private void writeStandingMerges() throws Exception {
+        replace(STANDING, "", "k,v\nmerged,1\nremoved,1\nplain,1\n");
+        write("POST", STANDING + "/merge?delete_column=gone", "k,v,gone\nmerged,2,\nremoved,,true\nadded,2,\n");
+        replace(STANDING, "", "k,v\nmerged,1\nremoved,1\nplain,3\n");
+    }
+
+    /** An edit, sent among others, with which only one named sender's file has agreed. */
+    private void writeAgreement() throws Exception {
+        sender = send("POST", ACME + "/tokens", "{'access':'write','name':'nightly'}")
+                .required("token")
+                .asString();
+        replace(AGREED, "", "k,v\nedited,1\nplain,1\n");
+        send("PATCH", AGREED, "{'settle_hours':0}");
+        String edit = "'tenant':'acme','table':'agreed','op':'patch','key':'edited','row':{'v':'2'}";
+        past.add(exchange("POST", "/v1/edits", "", "", "{'edits':[{'idempotency_key':'among'," + edit + "}]}", 200));
+        exchange("POST", AGREED + "/replace", sender, "", "k,v\nedited,2\nplain,1\n", 200);
+    }
+
+    /** A renamed column, one that was removed and added again, and one whose removal can be undone. Each has an edit. */
+    private void writeChangedColumns() throws Exception {
+        replace(RESHAPED, "", "k,old,again,gone\na,1,2,3\nb,4,5,6\n");
+        send("PATCH", RESHAPED, "{'rules':{'gone':{'max_length':1}}}");
+        write("PATCH", RESHAPED + "/rows/a", "{'old':'x','again':'y','gone':'z'}");
+        write("POST", RESHAPED + "/columns", "{'rename':{'k':'id','old':'new'},'remove':['again']}");
+        write("POST", RESHAPED + "/columns", "{'add':['again']}");
+        changeOfColumns = RESHAPED + "/uploads/"
+                + write("POST", RESHAPED + "/columns", "{'remove':['gone']}")
+                        .required("upload")
+                        .asString();
+        write("PUT", RESHAPED + "/rows/c", "{'new':'7'}");
+        write("POST", RESHAPED + "/merge", "id,new,again\nd,8,9\n");
+    }
+
+    /** A file that changes too much for its table waits for approval, and an edit comes meanwhile. */
+    private void writeReview() throws Exception {
+        replace(REVIEWED, "", "k,v\na,1\nb,1\n");
+        send("PATCH", REVIEWED, "{'max_changed_percent':50}");
+        inReview = REVIEWED + "/uploads/"
+                + write("POST", REVIEWED + "/replace?review=true", "k,v\na,2\nb,2\nc,2\n")
+                        .required("upload")
+                        .asString();
+        write("PATCH", REVIEWED + "/rows/a", "{'v':'edited'}");
+    }
+
     /** The purge expires the outcomes' history, so these writes are not sent again. */
     private void writePurgedTable() throws Exception {
         String file = "k,v\nerased,secret\npatched,1\nplain,1\n";
@@ -289,6 +349,12 @@ class FrozenFormatsWriter {
         for (String table : List.of(NOTED, PURGED, PORTS, FED)) {
             lasting.addAll(List.of(read(table + "/export"), read(table + "/edits")));
         }
+        for (String table : List.of(STANDING, AGREED, RESHAPED, REVIEWED)) {
+            lasting.addAll(List.of(read(table), read(table + "/export"), read(table + "/edits")));
+            past.addAll(List.of(read(table + "/history"), read(table + "/export?version=1")));
+        }
+        past.addAll(List.of(read(inReview), read(inReview + "/export")));
+        past.add(exchange("POST", inReview + "/lookup", "", "", "{'keys':['a','c']}", 200));
         lasting.addAll(List.of(read(LARGE), lookUpLarge()));
         past.add(read(LARGE + "/history"));
         past.add(exchange("POST", LARGE + "/history/lookup", "", "", "{'version':1,'keys':['k0','k2']}", 200));
@@ -338,6 +404,33 @@ class FrozenFormatsWriter {
         onward.add(exchange("POST", LARGE + "/merge", "", "", "id,label,text\nk0,later,m\n", 200)
                 .without("upload"));
         onward.add(lookUpLarge());
+    }
+
+    private void goOnWithMergesAndSenders() throws Exception {
+        onward.add(exchange("POST", STANDING + "/replace", "", "", "k,v\nmerged,1\nremoved,1\nplain,4\n", 200)
+                .without("upload"));
+        expectRows(STANDING, "added,2", "k,v", "merged,2", "plain,4");
+        onward.add(exchange("POST", AGREED + "/replace", "", "", "k,v\nedited,3\nplain,1\n", 200)
+                .without("upload"));
+        expectRows(AGREED, "edited,2", "k,v", "plain,1");
+        onward.add(exchange("POST", AGREED + "/replace", sender, "", "k,v\nedited,4\nplain,1\n", 200)
+                .without("upload"));
+        expectRows(AGREED, "edited,4", "k,v", "plain,1");
+    }
+
+    private void goOnWithColumnsAndReview() throws Exception {
+        onward.add(
+                exchange("POST", changeOfColumns + "/undo", "", "undo", "", 200).without("upload"));
+        expectRows(RESHAPED, "a,x,z,", "b,4,6,", "c,7,,", "d,8,,9", "id,new,gone,again");
+        onward.add(exchange("PATCH", RESHAPED + "/rows/a", "", "", "{'gone':'too long'}", 400));
+        onward.add(exchange("POST", inReview + "/approve", "", "approve", "", 200));
+        expectRows(REVIEWED, "a,edited", "b,2", "c,2", "k,v");
+    }
+
+    private void expectRows(String table, String... sortedLines) throws Exception {
+        onward.add(read(table + "/export"));
+        assertThat(onward.getLast().reply().valueStream().map(JsonNode::asString))
+                .containsExactly(sortedLines);
     }
 
     private Exchange lookUpLarge() throws Exception {

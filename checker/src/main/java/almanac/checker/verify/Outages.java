@@ -189,7 +189,8 @@ final class Outages {
                 && call.code().equals("version_not_reached")
                 && all.stream()
                         .filter(other -> other.status() == 200 && other.endMicros() < call.startMicros())
-                        .noneMatch(other -> other.table().equals(call.table()) && other.version() >= lookup.minVersion());
+                        .noneMatch(
+                                other -> other.table().equals(call.table()) && other.version() >= lookup.minVersion());
     }
 
     /** Late in the fault, edits and uploads are both committed. */
