@@ -51,12 +51,14 @@ Each run had three cores of the shared machine for all its nodes and its load, s
 |---|---|---|---|---|---|
 | `upgrade`, a sixth of the load | 3 with all roles | Forward, back, forward, finish | 0 | 0 | 0.56, **1.86**, **1.08**, 0.73 s. Before any restart: 1.70 s |
 | `upgrade`, a fifteenth | The same | The same | 0 | 0 | 0.38, 0.25, 0.55, 0.27 s. Before: 0.48 s |
+| The same on the freeze's code of an hour later, beside a linter | The same | The same | 0 | 0 | **1.52**, **1.07**, 0.79, 0.24 s. Before: 0.37 s |
 | `upgrade_under_faults`: 7 pauses, 5 kills, and each command killed | The same | The same | 0 | 0 of the steady client's | 3.92, 0.71, 0.70, 0.51 s |
 | `upgrade` of `check-hosts`: 16 cuts, and kills in place of stops | 5 hosts, restarted on the command's orders | The same | 0 | Not judged | Stalls of up to 3.9 s, in cuts |
 | [Kubernetes' controller](../experiments/rolling-update/README.md), with TLS | The manifests' 10 | Forward, finish | 0 | 0 | **1.10 s** once, and else at most 0.58 s |
 
-The first three had a backup following and eight uploads in parts open throughout. In the first, three JVMs' compilers filled the cores, and edits passed a second before anything was restarted.
-So the bound of 1 s was met once and missed twice, on cores that were starved both times. A run on a calm machine is owed. No run had systemd or a container.
+The first four had a backup following and eight uploads in parts open throughout. In the first, three JVMs' compilers filled the cores, and edits passed a second before anything was restarted.
+So the bound of 1 s was met in one run and missed in three, all on starved cores. In the third run, every edit of the workload that took over a second had been sent to a node in its first six seconds, and the longest took 2.4 s.
+So the time goes to cold code on the node that returns, and not to the hand-over of the one that stops. A run on a calm machine is owed. No run had systemd or a container.
 
 Under faults the command gave up twice, when a node that it needed had been killed, and succeeded when it was run again.
 
