@@ -2,7 +2,7 @@
 from common import *
 os.environ['ALMANAC_JAVA_OPTIONS'] = '-Xmx700m -XX:+UseSerialGC -XX:TieredStopAtLevel=1'
 r, H, F = Rig(sys.argv[1]), 'fh', 'ff'
-def show(title): log(title, 'Ready:', r.ready([far], 20), r.call(far, 'GET', T + 't/row?key=k7'))
+def show(title): log(title, 'Ready:', r.ready([far], 20), r.call(far, 'GET', T + 't/row?key=k7'), r.call(far, 'GET', T + 'none/row?key=k7'))
 try:
     r.network([H, F], {(H, F): 20})
     r.cluster([(H, 'pointer,store,commit,build,serve@home'), (F, 'serve@far')], remote_zones='far', default_copies=1)
