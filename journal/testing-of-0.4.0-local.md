@@ -29,10 +29,13 @@ I left this open. A cap on empty lists in the client would cost a round trip for
 | `cuts.py` | Edits, replaces and purges under stalls, resets and kills of the client, and a restart of each serving node. 177,000 answers in two runs, 6,400 of them stale: none wrong, going back, or over 5 s old without `stale`. Of 214 failures, four took 52 to 127 ms, all while a build shared the cores |
 | `folder.py` | Flipped bits, cut and swapped files, another token, two processes, the lease and a token's expiry across a restart, and growth past the budget and `follow_max_bytes` |
 | `recovery.py` | A recovery from an older backup, under running clients and a stopped one. Lost rows and tables left their folders, and a lost `minVersion` got `version_expired` |
+| `frames.py` | `FOLLOW` on a bare socket from old, purged, future and malformed versions, and with a token for one table. `changes?rows=true` at 100,000 and 100,001 rows, and after an undo and a restore |
 | `lines.py` | Numbers as keys, nested fields, lines of 40 and 70 MiB, hostile tenants' names, a closed pipe and a full disk. No event was lost or changed. The line of 70 MiB ends the run with an error |
+
+Of 49 variants of the example's events, as people and other programs save them, 23 gave the expected output. The others differed as their input did, or passed unchanged with a warning.
 
 My first check of `changes?rows=true` met plain `replace` entries. That is by design: only three earlier files are kept, so the versions before older uploads had expired. With `history_uploads=1000`, the feed rebuilt two tables exactly at the end of each of 38 pages.
 
 ## Not tried
 
-A loss of power, TLS, remote zones, the Kafka and Flink stages, raw `FOLLOW` frames without the Java client, and uploads near the limit of 100,000 changed rows.
+A loss of power, TLS, remote zones, the Kafka and Flink stages, and a restart of any node that doesn't serve.
