@@ -2,6 +2,7 @@ package almanac.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.format.snapshot.Commit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,17 @@ class OpenApiTest {
         assertThat(given)
                 .contains("line")
                 .isSubsetOf(file.at("/components/schemas/Problem/properties").propertyNames());
+    }
+
+    /** A generated client refuses a reply with a value that the file doesn't list. */
+    @Test
+    void changesListEveryKindOfCommitThatShowsAsOneChange() {
+        JsonNode changes = file.required("paths").required("/v1/tenants/{tenant}/tables/{table}/changes");
+        assertThat(changes.findValue("op").required("enum").valueStream().map(JsonNode::asString))
+                .containsAll(Stream.of(Commit.Kind.values())
+                        .filter(kind -> !kind.isOfEdits())
+                        .map(kind -> kind.name().toLowerCase(Locale.ROOT))
+                        .toList());
     }
 
     private static String summary(String method, String path, String guard, List<String> options) {
