@@ -328,7 +328,7 @@ public final class Tables {
         try (History.Pinned pinned = history.pin(name, version)) {
             Census.Digest digest = new Census.Digest(pinned.table().hash());
             Table table = pinned.table();
-            try (TableScan scan = TableScan.ofStored(node, local, table.columns(), table.hash(), table.stack())) {
+            try (TableScan scan = TableScan.of(node, local, table)) {
                 scan.forEach(2, digest::add, _ -> {});
             }
             return digest;

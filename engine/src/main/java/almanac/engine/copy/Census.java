@@ -218,6 +218,7 @@ public final class Census {
         return found;
     }
 
+    /** Of the rows as they are shown, since a purge changes the stored cells of removed columns and keeps the version. */
     private Report digest(TableView view) {
         Digest digest = new Digest(view.hash());
         List<OpenLayer> layers = view.layers();
@@ -232,7 +233,7 @@ public final class Census {
                         rows.all().forEachBatch(file, rows.stripes(), records -> {
                             shown.clear();
                             Overlay.addShown(layers, view.hash(), records, shown);
-                            digest.add(Records.of(shown));
+                            digest.add(Records.of(shown).shown(view.projection()));
                         });
                         return true;
                     }));
@@ -243,7 +244,8 @@ public final class Census {
                 1 << bits,
                 2,
                 index -> scheduler.computed(() -> digest.add(MergeCursor.of(layers, view.hash(), new Slice(bits, index))
-                        .rows())));
+                        .rows()
+                        .shown(view.projection()))));
         return digest.of(view.version(), view.stripes());
     }
 

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Erasure;
+import almanac.engine.copy.Census;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
@@ -163,6 +164,25 @@ class RemovedColumnsTest {
             assertThat(scene.rows()).isEqualTo(rows);
             assertRefused(ErrorCode.VERSION_EXPIRED, () -> scene.restore(removal.version() - 1));
             assertRefused(afterAReplace ? ErrorCode.CONFLICT : ErrorCode.VERSION_EXPIRED, () -> scene.undo(removal));
+        });
+    }
+
+    @Test
+    void copyThatHasNotTakenAPurgeMatchesOneThatHas() {
+        play(scene -> {
+            long version = change(scene, REMOVAL).version();
+            Census.Ask ask = new Census.Ask(TABLE, version, 5000, Census.Depth.DIGEST);
+            Census.Report before = scene.call(engine -> engine.node().members().call("serve-1", ask, 60_000));
+
+            scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+            scene.outside.sleep(10_000);
+
+            Census.Report after = scene.call(engine -> engine.node().members().call("serve-1", ask, 60_000));
+            assertThat(before.rows()).isPositive();
+            assertThat(after).isEqualTo(before);
+            assertThat(scene.call(engine -> engine.tables().inspect(TABLE)).copies())
+                    .isNotEmpty()
+                    .allMatch(copy -> Boolean.TRUE.equals(copy.matches()));
         });
     }
 
