@@ -19,6 +19,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The peak of edits on one table, hop by hop](peak-edits.md)
 - [Why edits stall in the main job](edit-stalls.md)
 - [A committer on several threads, with less to collect](committer-threads.md)
+- [The mixed load, and ten times the load](ten-times-the-load.md)
+- [Huge pages for the heaps](huge-heaps.md)
 - [Many edits in one request](many-edits.md)
 - [A patch reads its row before its table's turn](rows-before-the-turn.md)
 - [Edits of 16 KB rows](wide-edits.md)
