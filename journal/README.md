@@ -182,6 +182,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Bugs that the simulation and its tests found](bugs.md), and [an independent check before 0.3.0](checks-before-0-3-0.md)
 - [Independent testing of 0.3.0-preview, and of its fixes](testing-after-the-preview.md), and [what became of each lead](leads.md)
 - Independent testing for 0.4.0: [upgrades](testing-of-0.4.0-upgrades.md), [merges and agreements](testing-of-0.4.0-rules.md), [files and sources](testing-of-0.4.0-inputs.md), [tokens and forced starts](testing-of-0.4.0-rights.md), [backups and erasure](testing-of-0.4.0-vault.md), [the changed tests](changed-tests-0.4.0.md), [the fault runs](testing-of-0.4.0-faults.md), [lookups and usage](testing-of-0.4.0-lookups.md), and [edits, deadlines and uploads](testing-of-0.4.0-edits.md)
+- The same for 0.4.0-preview: [columns and reviews](testing-of-0.4.0-columns.md), [local tables](testing-of-0.4.0-local.md), [zones](testing-of-0.4.0-zones.md) and [upgrades](testing-of-0.4.0-upgrades.md)
 - [How the models judge standing merges](standing-merges-models.md)
 - [Runs that had called answers wrong, repeated](suspected-wrong-answers.md)
 - [The black-box checker](checker.md)
