@@ -35,7 +35,7 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged, 
                 new StringBuilder(String.join(",", StoryKeys.current().columns(header))).append('\n');
         for (Map<String, String> row : rows) {
             text.append(header.stream()
-                            .map(column -> row.get(Schema.fold(column)))
+                            .map(column -> row.getOrDefault(Schema.fold(column), ""))
                             .collect(Collectors.joining(",")))
                     .append('\n');
         }
