@@ -57,3 +57,21 @@ A model ran these on commit 70a3544a, on a fresh 32-core EPYC machine. 0.3.0 was
 | 3,000 | 388, 381, 378 | 706, 593, 584 | 842, 753, 704 | 871, 939, 891 |
 
 So with 3,000 tables the client costs more than the server, although runs on a busy machine had said otherwise.
+
+## Just before the preview
+
+A model ran `bench replace --copies-dir /dev/shm --sample 2k` five times in turn, for 0.3.0 and for 7773b62e, on a fresh 32-core EPYC machine and with no run to warm it. No answer was wrong or lost, and no request was refused, in the warm-up either.
+Each cell has the worse of the replaced table and the others.
+
+| Pair | Live, s: 0.3.0, new | Lookups' p99, ms | Edits' p99, ms | The longest edit, ms | The nodes' core-seconds during the replace |
+|---|---|---|---|---|---|
+| 1 | 8.14, 5.40 | 4.6, 2.2 | 131, 29 | 204, 51 | 175, 113 |
+| 2 | 7.42, 4.70 | 3.6, 1.9 | 100, 29 | 151, 45 | 156, 100 |
+| 3 | 7.26, 4.90 | 4.3, 1.9 | 87, 32 | 143, 90 | 156, 101 |
+| 4 | 6.84, 5.21 | 4.9, 2.1 | 82, 32 | 136, 50 | 147, 111 |
+| 5 | 6.79, 4.90 | 3.7, 1.8 | 127, 31 | 210, 48 | 143, 104 |
+| **Median** | **7.26, 4.90** | 4.3, 1.9 | 100, 31 | 151, 50 | 156, 104 |
+
+All five new runs held the guards, and three of 0.3.0's missed that of edits. Three things favour the new build.
+Its [generator is cheaper](ten-times-the-load.md), with the same load and checks, which may account for part of the lookups' gain. It was measured for one window against two. And the first two runs of 0.3.0 met slow fresh memory, which no new run did.
+The ratio of the medians is 0.67, and 0.72 for the last three pairs. It was 0.74 in the first table of this page, so the replace itself has hardly changed since.
