@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.tallyhook.almanac</groupId>
   <artifactId>almanac</artifactId>
-  <version>0.4.0-preview</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Almanac</name>
   <description>A table store for bulk uploads, instant row edits and fast lookup copies.</description>
