@@ -5,10 +5,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
-import almanac.engine.port.StoreNodes;
+import almanac.engine.port.ForwardingStore;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
-import almanac.format.bytes.BufferList;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.rows.RowFile;
 import almanac.server.config.ClusterConfig;
@@ -25,14 +24,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A store whose data files may be compressed. An object's first byte says whether it is, so the choice can change at any
  * time. The files of differences always are, since they are few and small. So are segments' later forms, whose erased
  * shares are zeros. Offsets and lengths are those of the plain bytes, except in listings of files.
  */
-public final class CompressingStore implements ClosableObjectStore {
+public final class CompressingStore extends ForwardingStore implements ClosableObjectStore {
     public static final String SETTING = "compress_data_files";
 
     private static final String DATA_FILES = ObjectNames.prefix(Address.Kind.BASE);
@@ -44,7 +42,7 @@ public final class CompressingStore implements ClosableObjectStore {
     /** Up to here the plain bytes are fewer than a frame's. */
     private static final int FEW_BYTES = Frames.BLOCK_BYTES / 4;
 
-    private final ClosableObjectStore store;
+    private final ClosableObjectStore plain;
     private final boolean compresses;
     private final Fetched fetched = new Fetched();
     private final ExecutorService packers =
@@ -59,7 +57,8 @@ public final class CompressingStore implements ClosableObjectStore {
 
     /** It reads compressed files even if it {@code compresses} none. */
     public CompressingStore(ClosableObjectStore store, boolean compresses) {
-        this.store = store;
+        super(store);
+        plain = store;
         this.compresses = compresses;
     }
 
@@ -70,7 +69,7 @@ public final class CompressingStore implements ClosableObjectStore {
 
     /** The store underneath. */
     public ClosableObjectStore plain() {
-        return store;
+        return plain;
     }
 
     /** Streams an object that is never compressed here. */
@@ -89,16 +88,6 @@ public final class CompressingStore implements ClosableObjectStore {
     @Override
     public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
         return compressed(name, content, bytes -> store.put(name, bytes, lane));
-    }
-
-    @Override
-    public CompletableFuture<Boolean> putInPieces(String name, BufferList content) {
-        return store.putInPieces(name, content);
-    }
-
-    @Override
-    public int quickestOf(List<String> names, int bytes) {
-        return store.quickestOf(names, bytes);
     }
 
     @Override
@@ -194,35 +183,15 @@ public final class CompressingStore implements ClosableObjectStore {
     }
 
     @Override
-    public CompletableFuture<Void> delete(List<String> names) {
-        return store.delete(names);
-    }
-
-    @Override
     public void learn(ClusterConfig cluster) {
-        plain().learn(cluster);
-    }
-
-    @Override
-    public @Nullable StoreNodes nodes() {
-        return store.nodes();
-    }
-
-    @Override
-    public boolean seemsWritable() {
-        return store.seemsWritable();
-    }
-
-    @Override
-    public boolean hasRoomForUploads() {
-        return store.hasRoomForUploads();
+        plain.learn(cluster);
     }
 
     @Override
     public void close() {
         packers.shutdown();
         unpackers.shutdown();
-        store.close();
+        plain.close();
     }
 
     private static boolean mayBePacked(String name) {
@@ -266,10 +235,5 @@ public final class CompressingStore implements ClosableObjectStore {
                     tables.put(name, frames);
                     return frames;
                 });
-    }
-
-    @Override
-    public boolean isDear() {
-        return plain().isDear();
     }
 }

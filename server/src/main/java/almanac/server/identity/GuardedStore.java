@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A store that only a node with a vetted map can change. */
+/** A store that only a node with a vetted map can change. It is no ForwardingStore, so that a new way to write cannot pass unguarded. */
 record GuardedStore(ObjectStore store, VettedMap map) implements ObjectStore {
     @Override
     public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
