@@ -52,8 +52,11 @@ final class EarlyReads {
     /** A longer filter is read page by page, as edits need it. This one has about a megabyte. */
     private static final int MOST_FILTERED_ROWS = 500_000;
 
-    /** {@code rows} is null while they are read again, and if that brought none. */
-    private record Kept(@Nullable RowsRead rows, int reads) {}
+    /**
+     * @param rows null while they are read again, if that brought none, and once they are dropped
+     * @param dropped ends the write's part in their charge
+     */
+    private record Kept(@Nullable RowsRead rows, int reads, CompletableFuture<Void> dropped) {}
 
     private final Node node;
     private final Budget budget;
@@ -126,7 +129,7 @@ final class EarlyReads {
                         || own.rows().holdsFor(table.snapshot())) {
                     return false;
                 }
-                kept.put(waiting.outcome(), new Kept(null, own.reads() + 1));
+                drop(waiting, own, own.reads() + 1);
                 begin(waiting);
                 return true;
             });
@@ -138,6 +141,19 @@ final class EarlyReads {
     RowsRead rowsFor(Waiting waiting, Table table) {
         Kept own = kept.get(waiting.outcome());
         return own != null && own.rows() != null && own.rows().holdsFor(table.snapshot()) ? own.rows() : null;
+    }
+
+    /** Lets go of the rows that were read for the write, if any. A draft that needs them reads them itself. */
+    void drop(Waiting waiting) {
+        Kept own = kept.get(waiting.outcome());
+        if (own != null) {
+            drop(waiting, own, own.reads());
+        }
+    }
+
+    private void drop(Waiting waiting, Kept own, int reads) {
+        kept.put(waiting.outcome(), new Kept(null, reads, own.dropped()));
+        own.dropped().complete(null);
     }
 
     Map<Key, Value> outcomes(Table table, Collection<Key> keys) {
@@ -354,14 +370,19 @@ final class EarlyReads {
         return node.fileRows().find(layers, source, keys, Lane.PROMPT);
     }
 
-    /** The rows stay charged until the last of their writes has ended. */
+    /** The rows stay charged until the last of their writes has ended, or dropped them. */
     private void keep(RowsRead rows, List<Waiting> writes, Charge charge) {
         CompletableFuture<?>[] ends = new CompletableFuture<?>[writes.size()];
         for (int index = 0; index < ends.length; index++) {
             CompletableFuture<Outcome> outcome = writes.get(index).outcome();
             Kept former = kept.get(outcome);
-            kept.put(outcome, new Kept(rows, former == null ? 1 : former.reads()));
-            ends[index] = outcome.whenComplete((_, _) -> kept.remove(outcome));
+            CompletableFuture<Void> dropped = new CompletableFuture<>();
+            kept.put(outcome, new Kept(rows, former == null ? 1 : former.reads(), dropped));
+            ends[index] = dropped;
+            outcome.whenComplete((_, _) -> {
+                kept.remove(outcome);
+                dropped.complete(null);
+            });
         }
         charge.force(rows.bytes() - charge.bytes());
         charge.keepUntil(CompletableFuture.allOf(ends));

@@ -1,6 +1,8 @@
 package almanac.engine.commit;
 
+import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
+import almanac.engine.admit.NodeLimit;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.CellCheck;
 import almanac.engine.core.EditPolicy;
@@ -37,6 +39,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +59,9 @@ final class RowEdits {
     /** About what handling a cell costs, in the bytes that could be copied meanwhile. */
     private static final int CELL_WORK = 16;
 
-    private record Saved(Map<Key, Value> entries, Map<Key, byte[]> fileRows, Set<Key> erased) {}
+    private record Saved(Map<Key, Value> entries, Map<Key, byte[]> fileRows, Set<Key> erased) {
+        static final Saved NONE = new Saved(Map.of(), Map.of(), Set.of());
+    }
 
     /** What one request has entered so far, and what it has read for that. */
     private static final class Entered {
@@ -106,7 +111,7 @@ final class RowEdits {
 
     private final Map<Key, Value> written = new TreeMap<>();
     /** For the edits before {@link #readUpTo}, from where that portion began. */
-    private Saved saved = new Saved(Map.of(), Map.of(), Set.of());
+    private Saved saved = Saved.NONE;
 
     private int readUpTo;
     private long readBytes;
@@ -167,7 +172,7 @@ final class RowEdits {
                         .toList();
     }
 
-    /** Returns the outcomes of the first writes, and leaves the others for the next commit once this one is large. */
+    /** Returns the outcomes of the first writes, and leaves the others for the next commit once this one is large or has no room. */
     List<Outcome> apply() {
         readOutcomes();
         List<Outcome> outcomes = new ArrayList<>(requests.size());
@@ -176,13 +181,20 @@ final class RowEdits {
         for (Operation.EditRows rows : requests) {
             int from = next;
             next += rows.edits().size();
-            outcomes.add(draft.once(rows.request(), () -> {
-                Entered entered = enter(rows, from);
-                written.putAll(entered.entries);
-                writtenBytes += entered.writtenBytes;
-                tokens.add(rows.request().token());
-                return new Outcome.Committed(version);
-            }));
+            try {
+                outcomes.add(draft.once(rows.request(), () -> {
+                    Entered entered = enterIfRoom(rows, from);
+                    written.putAll(entered.entries);
+                    writtenBytes += entered.writtenBytes;
+                    tokens.add(rows.request().token());
+                    return new Outcome.Committed(version);
+                }));
+            } catch (AlmanacException e) {
+                if (outcomes.isEmpty() || !Budget.isOverload(e)) {
+                    throw e;
+                }
+                break;
+            }
             if (writtenBytes > Limits.BATCH_WRITE_BYTES / 4 || readBytes > Limits.BATCH_READ_BYTES / 4) {
                 break;
             }
@@ -221,9 +233,34 @@ final class RowEdits {
         draft.know(earlyReads.outcomes(table, idempotencyKeys));
     }
 
+    private int readOrMakeRoom(int from, boolean isFirstRequest) {
+        try {
+            return readFrom(from);
+        } catch (AlmanacException e) {
+            if (!isFirstRequest || readEarly.getFirst() == null || !(Budget.isOverload(e) || NodeLimit.isCauseOf(e))) {
+                throw e;
+            }
+            dropRows(from);
+            return readFrom(from);
+        }
+    }
+
+    /**
+     * Rows can be read again, so they give way to what the first request must hold. It would otherwise wait for its own memory, and
+     * whether it fits would depend on how the table's runs happen to be merged.
+     */
+    private void dropRows(int next) {
+        RowsRead early = readEarly.getFirst();
+        readEarly.replaceAll(rows -> Objects.equals(rows, early) ? null : rows);
+        earlyReads.drop(batch.getFirst());
+        portions.release();
+        saved = Saved.NONE;
+        readUpTo = next;
+    }
+
     /** Returns the first edit that it has not read for. */
     private int readFrom(int from) {
-        saved = new Saved(Map.of(), Map.of(), Set.of());
+        saved = Saved.NONE;
         Portions.Portion<Saved> portion =
                 portions.next(all.size() - from, (layers, count) -> read(layers, from, from + count));
         saved = portion.rows();
@@ -328,6 +365,15 @@ final class RowEdits {
         return edit.op() == Edit.Op.DELETE && edit.expiresIn() == null;
     }
 
+    /** Only a commit's first request can be found too large. A later one has the room of those before it to come. */
+    private Entered enterIfRoom(Operation.EditRows rows, int from) {
+        try {
+            return enter(rows, from);
+        } catch (AlmanacException e) {
+            throw from > 0 && NodeLimit.isCauseOf(e) ? charge.refusal() : e;
+        }
+    }
+
     /** Throws the refusal of the first edit that fails. */
     private Entered enter(Operation.EditRows rows, int from) {
         if (!table.exists()) {
@@ -340,7 +386,7 @@ final class RowEdits {
                 next++;
                 continue;
             }
-            readUpTo = next < readUpTo ? readUpTo : readFrom(next);
+            readUpTo = next < readUpTo ? readUpTo : readOrMakeRoom(next, from == 0);
             List<Edit> edits = all.subList(next, Math.min(to, readUpTo));
             int first = next;
             next += edits.size();
@@ -353,10 +399,14 @@ final class RowEdits {
                 return entered;
             });
             long unpaid = COPIES * (writtenBytes + entered.writtenBytes) - paidBytes;
-            if (unpaid > 0) {
+            if (unpaid > 0 && !charge.tryAdd(unpaid)) {
+                if (from > 0) {
+                    throw charge.refusal();
+                }
+                dropRows(next);
                 charge.await(unpaid);
-                paidBytes += unpaid;
             }
+            paidBytes += Math.max(0, unpaid);
         }
         if (entered.refusal != null) {
             throw entered.refusal;

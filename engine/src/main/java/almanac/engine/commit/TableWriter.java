@@ -365,7 +365,7 @@ final class TableWriter {
                 boolean mayBeFollowed = open.getFirst().mayFollow() && outcomes.size() == open.size();
                 if (!draft.hasChanges()
                         || swapWithinQuotas(before, merged(draft, open.getFirst()), open, mayBeFollowed)) {
-                    answer(open, outcomes);
+                    answer(open, outcomes, charge);
                 }
             }
             moveToBulk(open, waiting -> !isPatient(waiting));
@@ -395,7 +395,7 @@ final class TableWriter {
                     land(flight, open);
                 }
                 if (node.await(flight.generation()) != 0) {
-                    answer(open, outcomes);
+                    answer(open, outcomes, charge);
                 }
             }
         } catch (RuntimeException e) {
@@ -414,7 +414,9 @@ final class TableWriter {
                 .openBeside(name.tenant(), batch.size() == 1 ? batch.getFirst().chargedBytes() : 0);
     }
 
-    private static void answer(List<Waiting> open, List<Outcome> outcomes) {
+    /** A sender's next write may come at once, on another thread, and must not find this one's charge in its way. */
+    private static void answer(List<Waiting> open, List<Outcome> outcomes, Charge charge) {
+        charge.close();
         for (int index = 0; index < outcomes.size(); index++) {
             open.get(index).outcome().complete(outcomes.get(index));
         }

@@ -36,7 +36,7 @@ public final class Portions {
      */
     public <T> Portion<T> next(int keys, BiFunction<LayerReader, Integer, T> read) {
         for (int count = Math.min(keys, nextCount); ; ) {
-            charge.giveBack(heldBytes);
+            release();
             Meter meter = new Meter(count <= 1);
             try {
                 T rows = read.apply(layers.metered(meter::admit), count);
@@ -52,6 +52,12 @@ public final class Portions {
                 heldBytes = meter.stop();
             }
         }
+    }
+
+    /** For a caller that has let go of the last portion. */
+    public void release() {
+        charge.giveBack(heldBytes);
+        heldBytes = 0;
     }
 
     /** Any thread, and reads that were under way may come after it has stopped. */
