@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one upload's {@link Codec} fit for its rows. A column is learnt again only when it packs worse than it did, so a
- * table has few codecs, and they stay in the caches of the cores that answer from it. An upload's threads share one.
+ * table has few codecs, and they stay in the caches of the cores that answer from it. An upload's threads share one, and
+ * also the work of each {@link Lesson}, since none can go on meanwhile.
  */
 public final class Learner {
     /** A column is learnt again if it has grown by this share of itself, and by a tenth of that of the frame. */
@@ -38,6 +40,10 @@ public final class Learner {
     private final List<ColumnLessons> past = new ArrayList<>();
 
     private @Nullable Codec codec;
+
+    /** While there is one, only its threads touch what it learns from. */
+    private @Nullable Lesson lesson;
+
     private long seenBytes;
     private long reviewedBytes;
     private int lessons;
@@ -61,10 +67,57 @@ public final class Learner {
 
     /** The codec for rows of so many fields, if it can be told without seeing them. */
     synchronized @Nullable Codec learnt(int fields) {
-        return codec != null && codec.fields() == fields && (isFixed || !past.isEmpty()) ? codec : null;
+        boolean isSettled = lesson == null && (isFixed || !past.isEmpty());
+        return codec != null && codec.fields() == fields && isSettled ? codec : null;
     }
 
-    synchronized Codec codecFor(Chunk chunk) {
+    Codec codecFor(Chunk chunk) {
+        var _ = betweenLessons(() -> beginFirstLessonIfDue(chunk));
+        return betweenLessons(() -> requireNonNull(codec));
+    }
+
+    /**
+     * Takes in each column's bytes before and after a chunk was packed. Returns whether it has learnt from the chunk,
+     * which is then packed again and {@link #count counted}.
+     */
+    boolean review(Chunk chunk, Codec used, long[] plainBytes, long[] packedBytes) {
+        boolean learns = betweenLessons(() -> {
+            seenBytes += Arrays.stream(plainBytes).sum();
+            countNow(used, plainBytes, packedBytes);
+            return beginLessonIfWorse(chunk);
+        });
+        return learns && betweenLessons(() -> true);
+    }
+
+    /** The chunk that a form was learnt from must count toward what is usual for it. Others may have outgrown it already. */
+    void count(Codec used, long[] plainBytes, long[] packedBytes) {
+        var _ = betweenLessons(() -> {
+            countNow(used, plainBytes, packedBytes);
+            return true;
+        });
+    }
+
+    /** Takes a step under the lock, once the thread has helped to end any lesson. */
+    private <T> T betweenLessons(Supplier<T> step) {
+        while (true) {
+            Lesson current;
+            synchronized (this) {
+                if (lesson == null) {
+                    return step.get();
+                }
+                current = lesson;
+            }
+            Codec result = current.attend();
+            synchronized (this) {
+                if (current.equals(lesson)) {
+                    codec = result;
+                    lesson = null;
+                }
+            }
+        }
+    }
+
+    private boolean beginFirstLessonIfDue(Chunk chunk) {
         if (codec == null) {
             codec = Codec.plain(chunk.fields());
         }
@@ -75,41 +128,29 @@ public final class Learner {
                 && !isFixed
                 && seenBytes + bytesOf(chunk) >= Math.min(MOST_PLAIN_BYTES, plainBytesPerField * chunk.fields())) {
             IntStream.range(0, chunk.fields()).forEach(field -> past.add(new ColumnLessons(field)));
-            codec = new Codec(past.stream().map(column -> learn(column, chunk)).toList());
+            IntStream.range(0, chunk.fields()).forEach(field -> addToLesson(field, chunk));
         }
-        return codec;
+        return lesson != null;
     }
 
-    /**
-     * Takes in each column's bytes before and after a chunk was packed. Returns whether it has learnt from the chunk,
-     * which is then packed again and {@link #count counted}.
-     */
-    synchronized boolean review(Chunk chunk, Codec used, long[] plainBytes, long[] packedBytes) {
-        seenBytes += Arrays.stream(plainBytes).sum();
-        count(used, plainBytes, packedBytes);
+    private boolean beginLessonIfWorse(Chunk chunk) {
         if (seenBytes - reviewedBytes < LEAST_REVIEWED_BYTES) {
             return false;
         }
         reviewedBytes = seenBytes;
-        List<Column> columns = new ArrayList<>(requireNonNull(codec).columns());
         long allBytes = past.stream().mapToLong(ColumnLessons::packedBytes).sum();
-        int lessonsBefore = lessons;
         for (int field = 0; field < past.size(); field++) {
             ColumnLessons column = past.get(field);
             long packed = column.packedBytes();
             double usual = column.takeUsualBytes();
             if (packed - usual > WORSE * Math.max(usual, allBytes / 10.0) && lessonsLeft() > 0) {
-                columns.set(field, learn(column, chunk));
+                addToLesson(field, chunk);
             }
         }
-        if (lessons > lessonsBefore) {
-            codec = new Codec(columns);
-        }
-        return lessons > lessonsBefore;
+        return lesson != null;
     }
 
-    /** The chunk that a form was learnt from must count toward what is usual for it. Others may have outgrown it already. */
-    synchronized void count(Codec used, long[] plainBytes, long[] packedBytes) {
+    private void countNow(Codec used, long[] plainBytes, long[] packedBytes) {
         for (int field = 0; field < past.size(); field++) {
             if (requireNonNull(codec).column(field).equals(used.column(field))) {
                 past.get(field).count(plainBytes[field], packedBytes[field]);
@@ -121,9 +162,14 @@ public final class Learner {
         return 2L * past.size() + SPARE_LESSONS + seenBytes / BYTES_PER_LESSON - lessons;
     }
 
-    private Column learn(ColumnLessons column, Chunk chunk) {
+    private void addToLesson(int field, Chunk chunk) {
         lessons++;
-        return column.learn(chunk, lessonsLeft() < SPARE_LESSONS / 2);
+        ColumnLessons column = past.get(field);
+        boolean mustLast = lessonsLeft() < SPARE_LESSONS / 2;
+        if (lesson == null) {
+            lesson = new Lesson(requireNonNull(codec));
+        }
+        lesson.add(field, () -> column.learn(chunk, mustLast));
     }
 
     private static long bytesOf(Chunk chunk) {
