@@ -1,0 +1,102 @@
+#!/usr/bin/env python3
+"""Gives one cluster a replace for each way to schedule the parsers, the builder's loops and the index's threads.
+
+usage: ways.py COMMAND...   (a `bench replace` without --replaces; it needs root, to undo SCHED_IDLE)
+
+The first replace runs as it is. Each later one has one way for the sending and one for the index, in a random order.
+"""
+import collections, csv, ctypes, glob, os, random, re, statistics, struct, subprocess, sys, tempfile, threading, time
+
+ALL, NORMAL, IDLE = sorted(os.sched_getaffinity(0)), 0, 5
+# For each kind of thread: whether it may run anywhere, its policy, and its turn in µs.
+AS_IS = (False, NORMAL, 200)
+SENDING = {"as-is": {}, "loops-any": {"loop": (True, NORMAL, 200)}, "idle": {"parse": (False, IDLE, 200)},
+           "idle-any": {"parse": (True, IDLE, 200)}, "any": {"parse": (True, NORMAL, 3000)}, "long": {"parse": (False, NORMAL, 5000)}}
+INDEX = {"as-is": AS_IS, "as-is2": AS_IS, "any": (True, NORMAL, 200), "any-long": (True, NORMAL, 5000), "idle-any": (True, IDLE, 200), "long": (False, NORMAL, 5000)}
+order = [("as-is", "as-is"), *zip(random.sample(list(SENDING), len(SENDING)), random.sample(list(INDEX), len(INDEX)))]
+timeline, mark = tempfile.mktemp(), f"WAYS_OF={os.getpid()}".encode()
+command = subprocess.Popen([*sys.argv[1:], "--replaces", str(len(order)), "--pause", "2", "--window", "1", "--timeline", timeline],
+                           env=os.environ | {"WAYS_OF": str(os.getpid())}, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+libc, roles, known, samples, results, logs, progress, way = ctypes.CDLL(None), {}, {}, [], [], [], [], None
+
+
+def find_processes():
+    for process in glob.glob("/proc/[0-9]*"):
+        try:
+            words = open(process + "/cmdline").read().split("\0")
+            if words[0].endswith("/java") and mark in open(process + "/environ", "rb").read().split(b"\0"):
+                logs.append(open(process + "/fd/2", errors="replace")) if words[-2].startswith("serve") else 0
+                roles[process] = re.sub(r"[-\d]+$", "", words[-2]) if words[-4].endswith("NodeMain") else "generator"
+        except (OSError, IndexError):
+            pass
+
+
+def kind_of(role, name, niceness):
+    for kind, of_role, pattern in (("parse", "build", "parse-bulk"), ("loop", "build", "vert.x-event"), ("index", "serve", "copy-download"),
+                                   ("sender", "generator", "bench-upload"), ("jit", role, "C[12] "), ("marker", "build", "bulk-cores")):
+        if role == of_role and re.match(pattern, name):
+            return kind
+    return "bulk" if niceness > 0 else "load"
+
+
+def follow():
+    bulk_cores = ALL
+    while True:
+        began, spent = time.time(), {}
+        for process, role in roles.items():
+            for task in glob.glob(process + "/task/*"):
+                try:
+                    if task not in known or known[task][2] > began - 1:
+                        name, rest = open(task + "/stat").read().split("(", 1)[1].rsplit(")", 1)
+                        niceness = int(rest.split()[16])
+                        known[task] = kind_of(role, name, niceness), niceness, known.get(task, (0, 0, began))[2]
+                    (kind, niceness, _), number = known[task], int(os.path.basename(task))
+                    spent[task] = kind, *(int(n) / 1e9 for n in open(task + "/schedstat").read().split()[:2])
+                    if kind == "marker":
+                        bulk_cores = os.sched_getaffinity(number)
+                    elif way and kind in ("parse", "loop", "index"):
+                        anywhere, policy, turn = way.get(kind, AS_IS)
+                        os.sched_setaffinity(number, ALL if anywhere else bulk_cores)
+                        libc.syscall(314, number, struct.pack("IIQiIQQQ", 48, policy, 0, niceness, 0, 1000 * turn, 0, 0), 0)
+                except OSError:
+                    pass
+        samples.append((began, spent, len(bulk_cores), [int(n) / 100 for n in open("/proc/stat").readline().split()[1:]]))
+        time.sleep(max(0.05, began + 0.25 - time.time()))
+
+
+def follow_sender():
+    while not results:
+        senders = [task for task, (kind, *_) in list(known.items()) if kind == "sender"]
+        progress.append(sum(int(open(task + "/io").read().split()[1]) for task in senders if os.path.exists(task)))
+        time.sleep(0.1)
+
+
+for line in command.stdout:
+    if "tables in" in line:
+        find_processes()
+        threading.Thread(target=follow, daemon=True).start()
+        threading.Thread(target=follow_sender, daemon=True).start()
+    elif found := re.search(r"sent in ([\d.]+) s, acknowledged at [\d.]+ s, live at ([\d.]+) s", line):
+        results.append((time.time(), float(found[1]), float(found[2])))
+        sending, index = order[len(results) % len(order)]
+        way = SENDING[sending] | {"index": INDEX[index]}
+    elif re.match("WRONG|FAILED|almanac", line):
+        print(line[:200], end="")
+steps = [(later - earlier) // 10_000_000 for earlier, later in zip(progress, progress[1:])]
+print("first replace, 10 MB in each 0.1 s:", " ".join(map(str, steps[-80:])).lstrip("0 "))
+print("index ms:", *re.findall(r"The index of \d+ rows took (\d+) ms", logs[0].read())[1:])
+seconds = [(int(row["ended_epoch_seconds"]), row) for row in csv.DictReader(open(timeline))]
+for (sending, index), (end, sent, live) in zip(order, results):
+    first = max((sample for sample in samples if sample[0] < end - live), key=lambda sample: sample[0])
+    last = min((sample for sample in samples if sample[0] > end), key=lambda sample: sample[0])
+    ran, waited, most = collections.Counter(), collections.Counter(), (0, 0)
+    for task, (kind, *now) in last[1].items():
+        more = tuple(new - old for new, old in zip(now, first[1].get(task, (0, 0, 0))[1:]))
+        ran[kind], waited[kind] = ran[kind] + more[0], waited[kind] + more[1]
+        most = max(most, more) if kind == "loop" else most
+    during = [row for second, row in seconds if end - live < second < end + 1]
+    column = lambda pattern: [max(float(cell) for name, cell in row.items() if re.fullmatch(pattern, name)) for row in during]
+    print(f"{sending}+{index} {sent} +{live - sent:.2f} p99", *(f"{p99:.1f}" for p99 in column("lookup_others_p99_ms")), f"edit {max(column('visible.*max_ms')):.0f}",
+          *(f"{kind} {ran[kind]:.1f}/{waited[kind]:.1f}" for kind in ("sender", "parse", "index", "bulk", "jit", "load")), f"loop {most[0]:.1f}/{most[1]:.1f}",
+          f"cores {last[2]} stolen {last[3][7] - first[3][7]:.1f}")
+sys.exit(command.wait())
