@@ -10,12 +10,14 @@ import almanac.engine.rebase.MadeUpRebase;
 import almanac.format.rows.RowFile;
 import almanac.readers.parse.ParallelRowParser;
 import almanac.server.disk.Threads;
+import almanac.server.store.Frames;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
@@ -43,6 +45,19 @@ final class Rehearsals {
     }
 
     private Rehearsals() {}
+
+    /**
+     * The zstd library links all its native calls at the first, which takes a quarter of a second. That would otherwise fall to the node's
+     * first difference, and edits wait for a committer and a store node to read that. So this waits for no idle core.
+     */
+    static void linkZstd() {
+        inBackground(() -> {
+            byte[] packed = Frames.compress(new byte[Frames.BLOCK_BYTES]);
+            int start = Frames.prefixBytes(packed);
+            var _ = Frames.read(Arrays.copyOf(packed, start))
+                    .range(Arrays.copyOfRange(packed, start, packed.length), 0, 1);
+        });
+    }
 
     static void start(Engine engine, @Nullable RowParser parser) {
         if (Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES) {

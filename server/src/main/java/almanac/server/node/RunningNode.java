@@ -311,6 +311,9 @@ public final class RunningNode implements AutoCloseable {
         if (parser != null || self.has(Role.COMMIT) || self.has(Role.SERVE)) {
             Rehearsals.start(engine, parser);
         }
+        if (!self.roles().equals(List.of(Role.POINTER))) {
+            Rehearsals.linkZstd();
+        }
         StartTimes.log(engine);
         own(new Departure(door, engine, pointerService, http, httpLoops, respLoops));
     }
