@@ -5,7 +5,6 @@ import almanac.format.keyed.Slice;
 import almanac.format.keyed.ValueAt;
 import almanac.format.rule.Fate;
 import almanac.format.rule.RebaseRule;
-import java.util.function.Supplier;
 
 /**
  * Gathers one partition's part of an upload's {@link Report}. Where that may stop short, each partition has a few bytes,
@@ -34,25 +33,31 @@ final class Listing {
     }
 
     void add(Batch batch, RebaseRule met) {
-        add(batch, met::fate, met.isRebased());
+        if (isStored(batch)) {
+            add(batch, met.fate(), met.isRebased());
+        }
     }
 
     /** Takes out what an earlier round has listed of the key. */
     void hide(Batch batch) {
-        add(batch, () -> new Fate(false, false, false, false, false, null, null), false);
+        if (isStored(batch)) {
+            add(batch, new Fate(false, false, false, false, false, null, null), false);
+        }
     }
 
-    private void add(Batch batch, Supplier<Fate> met, boolean isRebased) {
+    private boolean isStored(Batch batch) {
         long place = Report.placeOf(batch.keys.hash(batch.index()));
         if (room < 0) {
             storedBelow = Math.min(storedBelow, place);
         }
-        if (place < storedBelow) {
-            ValueAt fate = ValueAt.of(met.get().encode());
-            fates.add(batch.keys, batch.index(), fate);
-            long size = (long) batch.keys.length(batch.index()) + fate.length();
-            bytes += size;
-            room -= isRebased ? size : REBASED_FACTOR * size;
-        }
+        return place < storedBelow;
+    }
+
+    private void add(Batch batch, Fate met, boolean isRebased) {
+        ValueAt fate = ValueAt.of(met.encode());
+        fates.add(batch.keys, batch.index(), fate);
+        long size = (long) batch.keys.length(batch.index()) + fate.length();
+        bytes += size;
+        room -= isRebased ? size : REBASED_FACTOR * size;
     }
 }

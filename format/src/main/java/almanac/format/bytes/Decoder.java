@@ -12,7 +12,7 @@ import java.util.function.Function;
 
 /** Reads what an {@link Encoder} wrote. */
 public final class Decoder {
-    private final byte[] buffer;
+    private byte[] buffer;
     private int position;
 
     public Decoder(byte[] buffer) {
@@ -22,6 +22,25 @@ public final class Decoder {
     public Decoder(byte[] buffer, int position) {
         this.buffer = buffer;
         this.position = position;
+    }
+
+    /** Goes on elsewhere, so that a loop over many values needs only one. */
+    public Decoder moveTo(byte[] other, int offset) {
+        buffer = other;
+        position = offset;
+        return this;
+    }
+
+    /** The number at a position. */
+    public static long numberAt(byte[] bytes, int position) {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = bytes[position++];
+            value |= (next & 0x7fL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
     }
 
     /** Reads a format version, and refuses any but {@code known}. */

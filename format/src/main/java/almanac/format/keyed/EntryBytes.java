@@ -38,9 +38,7 @@ public final class EntryBytes {
 
     /** The version of a stored entry, or of any other value of a run. */
     public static long versionAt(byte[] stored, int offset) {
-        Decoder in = new Decoder(stored, offset);
-        in.number();
-        return in.number();
+        return Decoder.numberAt(stored, afterNumber(stored, offset));
     }
 
     /** Whether an entry of an insert file is a row by itself. */
@@ -203,7 +201,7 @@ public final class EntryBytes {
 
     /** A whole entry has empty copies in the columns that were added after it was written. */
     private static void read(byte[] stored, int offset, int end, Places places) {
-        Decoder in = new Decoder(stored, offset + 1);
+        Decoder in = places.decoder.moveTo(stored, offset + 1);
         long version = in.number();
         int shape = in.count();
         places.bytes = stored;
@@ -226,13 +224,12 @@ public final class EntryBytes {
         }
         int stampsEnd = in.count() + in.position();
         places.rowVersion = version - in.number();
-        for (Decoder values = new Decoder(stored, stampsEnd);
-                in.position() < stampsEnd;
-                places.filled += isWhole ? 0 : 1) {
+        for (int next = stampsEnd; in.position() < stampsEnd; places.filled += isWhole ? 0 : 1) {
             int cell = in.count();
             long age = in.number();
             places.versions[cell] = age == 0 ? 0 : version - age + 1;
-            places.spans[cell] = values.span();
+            places.spans[cell] = KeyedFile.varint(stored, next);
+            next = Span.start(places.spans[cell]) + Span.length(places.spans[cell]);
             places.held += age == 0 ? 0 : 1;
         }
     }
@@ -281,7 +278,11 @@ public final class EntryBytes {
     }
 
     private static int shapeAt(byte[] stored, int offset) {
-        int position = offset + 1;
+        return afterNumber(stored, offset + 1);
+    }
+
+    private static int afterNumber(byte[] stored, int offset) {
+        int position = offset;
         while (stored[position] < 0) {
             position++;
         }

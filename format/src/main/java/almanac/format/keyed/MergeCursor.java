@@ -2,8 +2,8 @@ package almanac.format.keyed;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Span;
 import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
 import java.util.Arrays;
@@ -198,13 +198,13 @@ public final class MergeCursor {
     private boolean advance(Input input) {
         byte[] bytes = input.fragment.bytes();
         while (input.end < bytes.length) {
-            Decoder in = new Decoder(bytes, input.end);
-            int keyLength = in.count();
-            int valueLength = in.count();
+            long key = KeyedFile.varint(bytes, input.end);
+            long value = KeyedFile.varint(bytes, Span.start(key));
+            int keyLength = Span.length(key);
             input.start = input.end;
-            input.keyStart = in.position();
+            input.keyStart = Span.start(value);
             input.valueStart = input.keyStart + keyLength;
-            input.end = input.valueStart + valueLength;
+            input.end = input.valueStart + Span.length(value);
             input.hash = keyHash.of(bytes, input.keyStart, keyLength);
             if (slice.holds(input.hash)) {
                 return true;

@@ -1,5 +1,6 @@
 package almanac.format.keyed;
 
+import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Span;
 import almanac.format.bytes.Words;
 import java.util.Arrays;
@@ -23,6 +24,8 @@ public final class Places {
     int held;
 
     long tags = Span.ABSENT;
+
+    final Decoder decoder = new Decoder(bytes);
 
     public Places(int cellCount) {
         versions = new long[cellCount];

@@ -20,7 +20,18 @@ public record Agreed(List<Long> senders, List<Long> former) {
     private static final int MOST = 64;
 
     boolean includes(long sender) {
-        return senders.contains(sender) || senders.contains(Terms.EVERYBODY);
+        for (int index = 0; index < senders.size(); index++) {
+            long other = senders.get(index);
+            if (other == sender || other == Terms.EVERYBODY) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** As {@link #equals}, without its iterators. */
+    boolean isLike(Agreed other) {
+        return areSame(senders, other.senders) && areSame(former, other.former);
     }
 
     Agreed and(long sender) {
@@ -41,6 +52,14 @@ public record Agreed(List<Long> senders, List<Long> former) {
 
     static Agreed decode(Decoder in) {
         return new Agreed(in.list(Decoder::number), in.list(Decoder::number));
+    }
+
+    private static boolean areSame(List<Long> some, List<Long> others) {
+        boolean areSame = some.size() == others.size();
+        for (int index = 0; areSame && index < some.size(); index++) {
+            areSame = some.get(index).equals(others.get(index));
+        }
+        return areSame;
     }
 
     private static List<Long> appended(List<Long> some, long another) {

@@ -152,7 +152,7 @@ public final class Notes {
         boolean isLike(Note other) {
             return clash == other.clash
                     && agreedMillis == other.agreedMillis
-                    && agreedBy.equals(other.agreedBy)
+                    && agreedBy.isLike(other.agreedBy)
                     && !beforeIsErased
                     && (other.before == null ? before == null : wasBefore(other.before, other.beforeSpan));
         }
@@ -161,6 +161,7 @@ public final class Notes {
     /** By place, from {@link #ROW} on. */
     private final Note[] notes;
 
+    private final Decoder decoder = new Decoder(NONE.bytes);
     private boolean hasNotes;
 
     /** The version of the deletion that is noted, or 0. */
@@ -264,7 +265,7 @@ public final class Notes {
         if (!hasNotes) {
             return this;
         }
-        Decoder in = new Decoder(stored.bytes, stored.from);
+        Decoder in = decoder.moveTo(stored.bytes, stored.from);
         int head = in.count();
         int deleted = (head & DELETION_BITS) - 1;
         long newest = in.number();

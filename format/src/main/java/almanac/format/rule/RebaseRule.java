@@ -75,6 +75,9 @@ public final class RebaseRule {
 
     private long holdsUntilMillis = Long.MAX_VALUE;
 
+    private Agreed lastEarlier = Agreed.NOBODY;
+    private Agreed lastJoined;
+
     /**
      * @param carriesOn whether it is a merge or a repeat, and so in the table's own columns. The edits of removed columns then stay as
      *     they are, for an undo to bring back. Any other upload ends them, and counts none
@@ -83,6 +86,7 @@ public final class RebaseRule {
             Columns from, Columns to, boolean carriesOn, Terms terms, Presumptions before, Presumptions after) {
         this.from = from;
         this.terms = terms;
+        lastJoined = lastEarlier.and(terms.sender());
         presumedBefore = new Presumed(before);
         presumedAfter = new Presumed(after);
         verdicts = new Verdicts(from, to, carriesOn, terms.base());
@@ -326,12 +330,7 @@ public final class RebaseRule {
         agreeing[place - Notes.ROW] = agrees;
         if (version > terms.base() && !isLeaving) {
             if (agrees && terms.earlier() != Terms.Earlier.GIVE_WAY) {
-                next.set(
-                        version,
-                        false,
-                        terms.nowMillis(),
-                        note.agreedBy.and(isOfLaterMerge ? Terms.NOBODY : terms.sender()),
-                        compared);
+                next.set(version, false, terms.nowMillis(), joined(note.agreedBy), compared);
             }
             return Verdict.STAYS;
         }
@@ -355,12 +354,7 @@ public final class RebaseRule {
                 }
                 holdsUntilMillis = Math.min(holdsUntilMillis, agreedMillis + terms.settleMillis());
             }
-            next.set(
-                    version,
-                    false,
-                    agreedMillis,
-                    note.agreedBy.and(isOfLaterMerge ? Terms.NOBODY : terms.sender()),
-                    compared);
+            next.set(version, false, agreedMillis, joined(note.agreedBy), compared);
             return Verdict.STAYS;
         }
         boolean asBefore = compared.wasBefore(fresh.bytes, file);
@@ -375,6 +369,21 @@ public final class RebaseRule {
         next.clash = true;
         next.agreedBy = goesBack || !maySettle ? Agreed.NOBODY : note.interrupted();
         return terms.onClash() == Terms.OnClash.FILE ? Verdict.ENDS : Verdict.STAYS;
+    }
+
+    /** With the sender of the row that agrees. Nearly all places have the same senders, so the last answer is kept. */
+    private Agreed joined(Agreed earlier) {
+        if (isOfLaterMerge) {
+            return earlier.and(Terms.NOBODY);
+        }
+        if (earlier.includes(terms.sender())) {
+            return earlier;
+        }
+        if (!earlier.isLike(lastEarlier)) {
+            lastEarlier = earlier;
+            lastJoined = earlier.and(terms.sender());
+        }
+        return lastJoined;
     }
 
     /** A deletion of a key that no file has had since has no notes. */
