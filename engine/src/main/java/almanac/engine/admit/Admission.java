@@ -2,8 +2,10 @@ package almanac.engine.admit;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.core.AlmanacException;
 import almanac.engine.port.Scheduler;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -18,10 +20,11 @@ import java.util.function.Supplier;
  *   <li>Only once a long queue has stood for seconds is that {@linkplain StandingQueue overload}. Then whatever has waited a moment is refused.
  * </ol>
  *
- * <p>Commands that must be answered in order can't pass each other, so each such connection has a {@link Pipeline}. Any thread.
+ * <p>Lookups cost only their event loop's time. So each loop has {@link LookupRounds} for those over HTTP, and each connection whose
+ * commands must be answered in order has a {@link Pipeline}. Any thread.
  */
 public final class Admission {
-    /** After lookups were last refused, edits get only their narrowest window for so long. */
+    /** After lookups were last refused or kept waiting long, edits get only their narrowest window for so long. */
     private static final long YIELD_MILLIS = 1000;
 
     /** The parts of uploads that are being read hold about this part of the budget. */
@@ -42,8 +45,8 @@ public final class Admission {
     public Admission(Scheduler scheduler, Budget budget) {
         this.scheduler = scheduler;
         this.budget = budget;
-        for (Work work : Work.values()) {
-            StandingQueue overload = new StandingQueue(work == Work.LOOKUP ? this::refusedLookups : () -> {});
+        for (Work work : EnumSet.complementOf(EnumSet.of(Work.LOOKUP))) {
+            StandingQueue overload = new StandingQueue(() -> {});
             Window window =
                     new Window(work.delayMillis, overload, work == Work.EDIT ? this::areLookupsRefused : () -> false);
             queues.put(
@@ -53,9 +56,12 @@ public final class Admission {
                             window,
                             overload,
                             work.patienceMillis,
-                            Budget.tooMany(
-                                    "This node has more such requests than it can answer in time. Try again in a second.")));
+                            overloaded()));
         }
+    }
+
+    static AlmanacException overloaded() {
+        return Budget.tooMany("This node has more such requests than it can answer in time. Try again in a second.");
     }
 
     /** Completes, on any thread, when the work may begin. Fails with 429 or 503 if it must not. */
@@ -63,9 +69,9 @@ public final class Admission {
         return queueOf(ticket.work()).enter(ticket.tenant(), ticket.weight(), ticket.deadlineMillis());
     }
 
-    /** Whether any request of that class waits. It takes no lock. */
-    public boolean hasWaiting(Work work) {
-        return queueOf(work).hasWaiting();
+    /** For one event loop. */
+    public LookupRounds newLookupRounds() {
+        return new LookupRounds(this::refusedLookups);
     }
 
     /** For one connection. */

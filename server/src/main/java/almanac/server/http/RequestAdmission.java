@@ -2,6 +2,7 @@ package almanac.server.http;
 
 import almanac.engine.admit.Admission;
 import almanac.engine.admit.FairQueue.Place;
+import almanac.engine.admit.LookupRounds;
 import almanac.engine.admit.Ticket;
 import almanac.engine.admit.Work;
 import almanac.engine.core.Limits;
@@ -18,15 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one event loop's short requests to the {@link Admission}, before their bodies are read. Edits go there once they are parsed, so
- * that a slow sender holds no place.
- *
- * <p>A loop answers a lookup as it reads it, so a flood would queue in its sockets, where nobody can pass. Therefore it answers only a few
- * in each round of reading. The others wait for their turns, and meanwhile their connections are silent and the rounds short.
+ * that a slow sender holds no place. Lookups go to the loop's own {@link LookupRounds}.
  */
 final class RequestAdmission {
-    /** So many lookups of a round need no ticket. They take about 5 ms. */
-    private static final int FREE_LOOKUPS = 256;
-
     /** A key of a lookup's body costs about as much as this many times its bytes in an edit. */
     private static final int WORK_PER_KEY_BYTE = 4;
 
@@ -34,35 +29,51 @@ final class RequestAdmission {
 
     private final Admission admission;
     private final EventLoop loop;
+    private final LookupRounds rounds;
     private List<Runnable> afterReading = new ArrayList<>();
-    private int lookups;
+    private boolean isInRound;
 
     RequestAdmission(Admission admission, Context context) {
         this.admission = admission;
         this.context = (ContextInternal) context;
         this.loop = this.context.nettyEventLoop();
+        this.rounds = admission.newLookupRounds();
     }
 
     /** For any request, on the loop, before its body is read. */
     CompletableFuture<Reply> admit(Exchange exchange, String payer, Supplier<CompletableFuture<Reply>> answer) {
         Work work = workOf(exchange);
-        if (work == null || (work == Work.LOOKUP && isFree())) {
+        if (work == null) {
             return answer.get();
         }
         long bodyBytes = Math.max(0, exchange.contentLength());
-        long bytes = work == Work.LOOKUP ? WORK_PER_KEY_BYTE * bodyBytes : 0;
+        if (work == Work.LOOKUP) {
+            Ticket ticket = new Ticket(payer, work, WORK_PER_KEY_BYTE * bodyBytes, exchange.deadlineMillis());
+            beginRound();
+            return rounds.tryBegin(ticket) ? answer.get() : lookUpLater(exchange, ticket, bodyBytes, answer);
+        }
         // A request that waits reads on for a while.
         exchange.charge().add(bodyBytes);
-        CompletableFuture<Place> turn = inTurn(exchange, new Ticket(payer, work, bytes, exchange.deadlineMillis()));
-        if (!turn.isDone() && (work != Work.LOOKUP || !exchange.request.method().equals(HttpMethod.GET))) {
+        CompletableFuture<Place> turn = inTurn(exchange, new Ticket(payer, work, 0, exchange.deadlineMillis()));
+        if (!turn.isDone()) {
             exchange.request.pause();
         }
         return turn.thenCompose(place -> {
             exchange.charge().giveBack(bodyBytes);
-            if (work != Work.LOOKUP) {
-                return place.during(answer);
-            }
-            runAfterReading(place::close);
+            return place.during(answer);
+        });
+    }
+
+    private CompletableFuture<Reply> lookUpLater(
+            Exchange exchange, Ticket ticket, long bodyBytes, Supplier<CompletableFuture<Reply>> answer) {
+        exchange.charge().add(bodyBytes);
+        CompletableFuture<Boolean> turn = rounds.await(ticket, nowMillis());
+        if (!turn.isDone() && !exchange.request.method().equals(HttpMethod.GET)) {
+            exchange.request.pause();
+        }
+        return turn.thenCompose(_ -> {
+            exchange.charge().giveBack(bodyBytes);
+            requireStillWanted(exchange);
             return answer.get();
         });
     }
@@ -91,14 +102,9 @@ final class RequestAdmission {
         return begun;
     }
 
-    /** While it waited, its client may have gone, or its token ended. */
     private static void resume(Exchange exchange, Place place, CompletableFuture<Place> begun) {
         try {
-            if (exchange.request.response().closed()
-                    || Backlog.of(exchange.request).isClosed()) {
-                throw StreamedBody.cut();
-            }
-            exchange.requireToken();
+            requireStillWanted(exchange);
             begun.complete(place);
         } catch (RuntimeException e) {
             place.abandon();
@@ -106,11 +112,30 @@ final class RequestAdmission {
         }
     }
 
-    private boolean isFree() {
-        if (lookups++ == 0) {
-            loop.execute(() -> lookups = 0);
+    /** While it waited, its client may have gone, or its token ended. */
+    private static void requireStillWanted(Exchange exchange) {
+        if (exchange.request.response().closed() || Backlog.of(exchange.request).isClosed()) {
+            throw StreamedBody.cut();
         }
-        return lookups <= FREE_LOOKUPS && !admission.hasWaiting(Work.LOOKUP);
+        exchange.requireToken();
+    }
+
+    private void beginRound() {
+        if (!isInRound) {
+            isInRound = true;
+            loop.execute(() -> context.dispatch(this::endRound));
+        }
+    }
+
+    private void endRound() {
+        isInRound = rounds.endRound(nowMillis());
+        if (isInRound) {
+            runAfterReading(this::endRound);
+        }
+    }
+
+    private static long nowMillis() {
+        return System.nanoTime() / 1_000_000;
     }
 
     /**
