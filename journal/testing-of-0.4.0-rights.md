@@ -23,7 +23,7 @@ A model that wrote none of this code tested it on real processes, and wrote this
 
 ## Worth knowing
 
-- A node past its lease still passes `/health`, since it serves all-tenant tokens. A balancer therefore keeps sending it tenants' requests.
+- A node past its lease still passes `/health`, since it serves all-tenant tokens. A balancer therefore keeps sending it tenants' requests. [Such a balancer can now ask](http-surges.md#the-known-issues).
 - A serving node that restarted while the only node with the whole map was paused answered no token, since it had no map to borrow.
 - After a forced start, a replace whose `base` is from before it gets 409, even if nothing was lost.
 

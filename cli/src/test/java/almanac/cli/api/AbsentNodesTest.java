@@ -26,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 /** What clients see of a node that leaves the cluster, or loses touch with it. */
 class AbsentNodesTest {
     private static final String TENANT = "/v1/tenants/acme";
+    private static final String HEALTH_FOR_TENANTS = "/health?tenant_tokens=true";
     private static final String ROW = TENANT + "/tables/t/rows/a";
 
     private Installation almanac;
@@ -99,8 +100,11 @@ class AbsentNodesTest {
             atEdge.as(own).get(ROW).fails(503, "unavailable");
             atEdge.as(all).get(ROW).ok();
             atEdge.get(ROW).ok();
+            atEdge.get("/health?nocache=1").ok();
+            atEdge.get(HEALTH_FOR_TENANTS).fails(503, "unavailable");
 
             cluster.up();
+            await("its balancer takes it back", () -> atEdge.get(HEALTH_FOR_TENANTS).status() == 200);
             await(
                     "the connection works again",
                     () -> reply(() -> open.get("acme/t:a")).contains("\"v\""));

@@ -132,7 +132,12 @@ public final class Tokens {
 
     /** Whether {@link #requireLease} would refuse it; any thread. */
     public boolean isPastLease(Grant grant) {
-        return grant.tenant() != null && leaseMillis > 0 && catalog.millisSinceCurrent() > leaseMillis;
+        return grant.tenant() != null && hasLeaseEnded();
+    }
+
+    /** Whether this node refuses all tenants' own tokens; any thread. */
+    public boolean hasLeaseEnded() {
+        return leaseMillis > 0 && catalog.millisSinceCurrent() > leaseMillis;
     }
 
     /** Refuses a tenant's token while this node may have missed its revocation for too long; any thread. */

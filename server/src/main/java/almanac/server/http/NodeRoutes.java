@@ -2,6 +2,7 @@ package almanac.server.http;
 
 import static almanac.server.http.Reply.fields;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.Engine;
@@ -20,6 +21,8 @@ final class NodeRoutes {
 
     static final String LIVE = "/live";
 
+    private static final String TENANT_TOKENS = "tenant_tokens";
+
     private final Engine engine;
     private final Operations operations;
 
@@ -30,7 +33,8 @@ final class NodeRoutes {
 
     List<Route> routes() {
         return List.of(
-                Route.of(HttpMethod.GET, "/health", Route.Guard.NONE, _ -> health()),
+                Route.of(HttpMethod.GET, "/health", Route.Guard.NONE, this::health)
+                        .taking(TENANT_TOKENS),
                 Route.of(HttpMethod.GET, LIVE, Route.Guard.NONE, _ -> live()),
                 Route.of(HttpMethod.GET, "/v1/in-hand", Route.Guard.ANY_TOKEN, this::inHand),
                 Route.of(HttpMethod.GET, "/v1/status", Route.Guard.ADMIN, this::status),
@@ -43,10 +47,22 @@ final class NodeRoutes {
                 () -> Reply.json(fields("status", "live", "node", engine.node().id())));
     }
 
-    private CompletableFuture<Reply> health() {
+    /**
+     * A node past its lease still answers the tokens for all tenants, which must outlast any outage. So only a balancer that carries
+     * tenants' own tokens asks after those.
+     */
+    private CompletableFuture<Reply> health(Exchange exchange) {
         requireWilling(operations);
         if (!operations.passesHealthCheck()) {
             throw notCaughtUp();
+        }
+        // Any other query is ignored, since some checkers add one to get past caches.
+        if (requireNonNullElse(exchange.request.query(), "").contains(TENANT_TOKENS)) {
+            exchange.readOptions();
+        }
+        if (exchange.options().flag(TENANT_TOKENS, false) && engine.tokens().hasLeaseEnded()) {
+            throw ErrorCode.UNAVAILABLE.because(
+                    "This node has been out of touch for longer than token_lease_seconds, so it refuses tenants' own tokens.");
         }
         return completedFuture(
                 Reply.json(fields("status", "ready", "node", engine.node().id())));
