@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * Decides which requests a node begins, and in what order. A request is admitted once, at the node that its client asked.
  *
  * <ol>
- *   <li>Each class of {@link Work} has a {@link Window}, which lets in as much as keeps the cluster busy, and no more.
+ *   <li>Each class of {@link Work} but lookups has a {@link Window}, which lets in as much as keeps the cluster busy, and no more.
  *   <li>The rest waits in a {@link FairQueue}, so a tenant waits only behind its own work.
  *   <li>Only once a long queue has stood for seconds is that {@linkplain StandingQueue overload}. Then whatever has waited a moment is refused.
  * </ol>
@@ -46,7 +46,7 @@ public final class Admission {
         this.scheduler = scheduler;
         this.budget = budget;
         for (Work work : EnumSet.complementOf(EnumSet.of(Work.LOOKUP))) {
-            StandingQueue overload = new StandingQueue(() -> {});
+            StandingQueue overload = new StandingQueue();
             Window window =
                     new Window(work.delayMillis, overload, work == Work.EDIT ? this::areLookupsRefused : () -> false);
             queues.put(

@@ -142,7 +142,7 @@ public final class FairQueue {
     private final Deque<Runnable> decided = new ArrayDeque<>();
 
     private boolean isTelling;
-    private volatile boolean hasWaiting;
+    private boolean hasWaiting;
     private long lastNumber;
     private long inHand;
     private int requests;
@@ -207,7 +207,7 @@ public final class FairQueue {
         return place.turn;
     }
 
-    boolean hasWaiting() {
+    synchronized boolean hasWaiting() {
         return hasWaiting;
     }
 

@@ -33,7 +33,6 @@ final class StandingQueue {
     private static final double MOST_REFUSALS_PER_ANSWER = 32;
 
     private final long graceMillis;
-    private final Runnable onRefusal;
     private long endedAtMillis;
     private long workedMillis;
     private long stoodMillis;
@@ -46,18 +45,17 @@ final class StandingQueue {
     private double refusalsPerAnswer;
     private double affordable;
 
-    StandingQueue(Runnable onRefusal) {
-        this(GRACE_MILLIS, onRefusal);
+    StandingQueue() {
+        this(GRACE_MILLIS);
     }
 
-    private StandingQueue(long graceMillis, Runnable onRefusal) {
+    private StandingQueue(long graceMillis) {
         this.graceMillis = graceMillis;
-        this.onRefusal = onRefusal;
     }
 
     /** For a queue that refuses only what has waited for all of its patience. */
     static StandingQueue never() {
-        return new StandingQueue(Long.MAX_VALUE, () -> {});
+        return new StandingQueue(Long.MAX_VALUE);
     }
 
     boolean isOn() {
@@ -140,7 +138,6 @@ final class StandingQueue {
             return false;
         }
         affordable--;
-        onRefusal.run();
         return true;
     }
 }

@@ -80,9 +80,7 @@ final class Window implements FairQueue.Limit {
         } else if (load.inHand() >= crowd) {
             admits = held * load.tenants() < crowd;
         } else {
-            // Work that ends within a round of its loop loses nothing by waiting for the next.
-            boolean isQuiet = held < QUIET && delayMillis > 0;
-            admits = isQuiet || held * Math.max(1, load.waitingTenants()) < width + load.tenants();
+            admits = held < QUIET || held * Math.max(1, load.waitingTenants()) < width + load.tenants();
         }
         hasHeldBack |= !admits;
         return admits;
@@ -90,9 +88,6 @@ final class Window implements FairQueue.Limit {
 
     @Override
     public void ended(FairQueue.Place place, long inHand, long nowMillis) {
-        if (delayMillis == 0) {
-            return;
-        }
         long millis = nowMillis - place.startMillis;
         if (place.inHandAtStart < QUIET && (inHand < QUIET || idleSamples == 0)) {
             idleSamples = Math.min(idleSamples + 1, 32);

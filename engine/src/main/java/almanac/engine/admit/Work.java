@@ -5,7 +5,7 @@ package almanac.engine.admit;
  * none: they last as long as their clients like, and the {@link Budget} bounds them.
  */
 public enum Work {
-    /** It is in hand only for one round of its event loop, whose time is what runs short. */
+    /** Its event loop's time is what runs short, so it has {@link LookupRounds} in place of a window. */
     LOOKUP(0, 2000),
 
     /** With the way to the copies, this delay keeps an edit within the 100 ms in which it should be visible. */
@@ -17,7 +17,7 @@ public enum Work {
     /** A small file in one request. */
     UPLOAD(500, 10_000);
 
-    /** How long its work may queue behind other work that has begun. At 0 its {@link Window} is fixed. */
+    /** How long its work may queue behind other work that has begun. */
     final long delayMillis;
 
     /** The longest that it waits to begin. */

@@ -32,7 +32,7 @@ class EditAdmissionTest {
     private final List<Long> quietMillis = new ArrayList<>();
     private final FairQueue.Clock clock =
             new FairQueue.Clock(this::nowMillis, (millis, action) -> after(1000 * millis, action));
-    private final StandingQueue overload = new StandingQueue(() -> {});
+    private final StandingQueue overload = new StandingQueue();
     private final FairQueue queue = queueOf(new Window(Work.EDIT.delayMillis, overload, () -> areLookupsRefused()));
     private final Consumer<Edit> committer = inQueue(queue, this::commit);
     private final List<Long> refusalMillis = new ArrayList<>();
