@@ -104,7 +104,9 @@ class AbsentNodesTest {
             atEdge.get(HEALTH_FOR_TENANTS).fails(503, "unavailable");
 
             cluster.up();
-            await("its balancer takes it back", () -> atEdge.get(HEALTH_FOR_TENANTS).status() == 200);
+            await(
+                    "its balancer takes it back",
+                    () -> atEdge.get(HEALTH_FOR_TENANTS).status() == 200);
             await(
                     "the connection works again",
                     () -> reply(() -> open.get("acme/t:a")).contains("\"v\""));

@@ -51,12 +51,7 @@ public final class Admission {
                     new Window(work.delayMillis, overload, work == Work.EDIT ? this::areLookupsRefused : () -> false);
             queues.put(
                     work,
-                    new FairQueue(
-                            FairQueue.Clock.of(scheduler),
-                            window,
-                            overload,
-                            work.patienceMillis,
-                            overloaded()));
+                    new FairQueue(FairQueue.Clock.of(scheduler), window, overload, work.patienceMillis, overloaded()));
         }
     }
 

@@ -133,7 +133,11 @@ class LookupRoundsTest {
                 read(unread.remove());
             }
             if (!rounds.endRound(nowMicros / 1000)) {
-                nowMicros = Math.max(nowMicros, unread.isEmpty() ? second * 1_000_000L : unread.element().sentMicros());
+                nowMicros = Math.max(
+                        nowMicros,
+                        unread.isEmpty()
+                                ? second * 1_000_000L
+                                : unread.element().sentMicros());
             }
         }
     }
