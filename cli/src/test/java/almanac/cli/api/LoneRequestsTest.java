@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
+import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,13 +36,7 @@ class LoneRequestsTest {
             Http committer = admin(nodes, "commit-1");
             committer.put("/v1/tenants/acme", "").ok();
 
-            List<String> names = IntStream.range(0, 99)
-                    .mapToObj(column -> "'c" + column + "'")
-                    .toList();
-            committer
-                    .put(TABLES + "wide", "{'key':'k','columns':['k'," + String.join(",", names) + "]}")
-                    .ok();
-            String cells = names.stream().map(name -> name + ":'1'").collect(joining(","));
+            String cells = makeWideTable(committer);
             committer.post(TABLES + "wide/edits", batch(1200, "put", cells)).ok();
 
             // Patches that write far more than they bring, from too few to too many.
@@ -64,6 +59,41 @@ class LoneRequestsTest {
         } finally {
             nodes.killAll();
         }
+    }
+
+    @Test
+    @KnownBug("many-edits-wait-for-their-own-body")
+    void manyEditsThatFillHalfOfTheirCommitterAreNotToldToTryAgain(@TempDir Path folder) throws Exception {
+        LocalCluster nodes = withSmallBudgets(folder);
+        try {
+            nodes.up();
+            Http admin = admin(nodes, "commit-1");
+            admin.put("/v1/tenants/acme", "").ok();
+            String cells = makeWideTable(admin);
+            String edits = IntStream.range(0, 1400)
+                    .mapToObj(key ->
+                            "{'tenant':'acme','table':'wide','idempotency_key':'%d','op':'put','key':'%1$d','row':{%s}}"
+                                    .formatted(key, cells))
+                    .collect(joining(",", "{'edits':[", "]}"));
+
+            assertThat(admin.as(token(admin, "acme", "write"))
+                            .post("/v1/edits", edits)
+                            .ok()
+                            .at("/results/0")
+                            .toString())
+                    .doesNotContain("too_many_requests");
+        } finally {
+            nodes.killAll();
+        }
+    }
+
+    /** Returns the cells of a row. */
+    private static String makeWideTable(Http admin) {
+        List<String> names =
+                IntStream.range(0, 99).mapToObj(column -> "'c" + column + "'").toList();
+        admin.put(TABLES + "wide", "{'key':'k','columns':['k'," + String.join(",", names) + "]}")
+                .ok();
+        return names.stream().map(name -> name + ":'1'").collect(joining(","));
     }
 
     @Test
@@ -199,7 +229,11 @@ class LoneRequestsTest {
     }
 
     private static String readToken(Http admin, String tenant) {
-        return admin.post("/v1/tenants/" + tenant + "/tokens", "{'access':'read'}")
+        return token(admin, tenant, "read");
+    }
+
+    private static String token(Http admin, String tenant, String access) {
+        return admin.post("/v1/tenants/" + tenant + "/tokens", "{'access':'" + access + "'}")
                 .ok()
                 .required("token")
                 .asString();
