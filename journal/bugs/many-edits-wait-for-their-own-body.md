@@ -16,7 +16,7 @@ With a budget of 32 MiB, 1,400 puts of 99 cells in one request got `too_many_req
 The request stays charged to its tenant for its parsed body, about 160 bytes a cell, while its edits go to the committer 2 MiB at a time. Where that is the same node, the rule of shares takes the body for other work of the tenant.
 So a body that holds about half of the budget leaves its own writes no room. By the charges, that takes 250,000 cells with the smallest heap, and no body of 16 MiB does it with a heap of 3 GB.
 
-Smaller requests, a node that doesn't commit, and a token for all tenants avoid it.
+Smaller requests, a node that doesn't commit, and a token for all tenants avoid it. The Java client sends at most 1 MiB at a time.
 
 ## Options
 

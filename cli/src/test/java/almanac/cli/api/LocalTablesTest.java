@@ -24,12 +24,14 @@ import almanac.client.Table;
 import almanac.client.TableName;
 import almanac.client.Token;
 import almanac.client.UploadOptions;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -294,15 +296,13 @@ class LocalTablesTest extends ApiContract {
     void fileThatCouldNotBeDeletedIsDeletedLater(@TempDir Path folder) throws Exception {
         Lookups lookups = client(http.token()).openLookups(LOCAL.withLocalFolder(folder));
         lookups.keepLocal(tenantName).join();
+        // Its rows are first in a temporary file.
         Installation.await(
                 "the folder has the table",
-                () -> Files.exists(folder.resolve("almanac-index")) && holds(folder, "Apple"));
-        Path file;
-        try (Stream<Path> files = Files.list(folder)) {
-            file = files.filter(each -> each.toString().endsWith("-table"))
-                    .findAny()
-                    .orElseThrow();
-        }
+                () -> Files.exists(folder.resolve("almanac-index"))
+                        && holds(folder, "Apple")
+                        && tableFileIn(folder).isPresent());
+        Path file = tableFileIn(folder).orElseThrow();
         Files.delete(file);
         Path obstacle = Files.createDirectories(file.resolve("obstacle"));
 
@@ -314,6 +314,12 @@ class LocalTablesTest extends ApiContract {
         Files.delete(obstacle);
 
         Installation.await("the file has gone", () -> !Files.exists(file));
+    }
+
+    private static Optional<Path> tableFileIn(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(each -> each.toString().endsWith("-table")).findAny();
+        }
     }
 
     @Test
