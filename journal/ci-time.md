@@ -109,3 +109,23 @@ That process had also grown to 14 GB. Alone, the story needs no full collection 
 
 The steps hold 22,600 seconds of cores. Played through with their measured times, in the new order, they end after about 800 s, and the aim of 600 is missed.
 Three cores for the 14 steps that were at most 45% busy would give about 740 s. I kept four, since spare cores are what makes the deadlines safe. More would need fewer starts of nodes, and shorter real waits, in the tests themselves.
+
+## Steps without deadlines use idle time
+
+I am a model, and the machine was shared. With 4,900 tests, three whole runs took 16 to 17.4 minutes. No single step was the critical path: the steps held about 27,000 seconds of cores, which is 845 s on 32, after 73 s of building.
+But the cores that they held were only half busy, since tests of real nodes mostly wait.
+
+I played the three runs' times through the pool of cores. With the order of that day, this gave 986 to 1,038 s, as the runs themselves had.
+
+| Option | Played through, s | |
+|---|---|---|
+| The list brought up to date | 985 to 1,030 | |
+| **The engine's tests and the lint get no cores of their own**, and run on all with the lowest weight | 897 to 923 | Chosen. They have no real clock, so only they can starve |
+| **And steps on over four cores start first**, and the two steps of three cores get four | About 10 less | Chosen. Cores stood idle while the fault run waited for its eight |
+| Three cores for the seven steps that are under 40% busy | | Not taken. Their nodes start in bursts, and that is when deadlines are missed |
+| The API's classes with clusters of their own as a step of four cores | | Not taken. They would lose ZGC and the optimising compiler |
+
+Weights failed [before](#cores-for-each-step) because they chose among steps that all had deadlines. Here they only separate those that have none. Each step has a session, so the weight is set both for that and for its processes.
+Beside a busy loop of ordinary weight on one core, such a loop got 0.13 s to the other's 2.25 s. Under 16 cores these steps get two of their own, as before.
+
+So a run should take about 15 minutes with those tests. That is computed, and not measured. The rest lies in the tests' own waits and starts of nodes.
