@@ -21,6 +21,7 @@ interface Problem {
   message: string;
   line?: number;
   outdated?: number[];
+  ambiguous_columns?: string[];
   conflicting_rows?: number;
   conflicts?: { key: string; row: Row | null; file_row: Row | null }[];
 }

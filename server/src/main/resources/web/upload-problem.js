@@ -99,7 +99,10 @@ export async function uploadProblem(error, tableExists, file, options, retryWith
   const remedies = [...spelledRemedies(message), ...REMEDIES, ...(await separatorRemedies(file, options))].filter(
     ([option, value]) => message.includes(`${option}=`) && options[option] !== value,
   );
-  if (options.base && !options.as_edits && ["conflict", "invalid_base", "version_expired"].includes(code)) {
+  // Without its base, the file's cells would go under today's names.
+  const isAmbiguous = error instanceof ApiError && error.problem.ambiguous_columns;
+  const hasBase = options.base && !options.as_edits && !isAmbiguous;
+  if (hasBase && ["conflict", "invalid_base", "version_expired"].includes(code)) {
     remedies.push(["base", "", "Replace the table all the same"]);
   }
   const buttons = [

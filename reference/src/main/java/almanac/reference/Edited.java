@@ -97,6 +97,13 @@ public record Edited(
         return new Edited(row, held, asMet, deletion, editedAt, replacedAt);
     }
 
+    /** After a removed column has come back. Its edit is next compared with the cell that the file has by now. */
+    public Edited withCellBack(String column, @Nullable String filedAtRemoval, @Nullable String filed) {
+        Map<String, Place> held = new TreeMap<>(places);
+        held.computeIfPresent(column, (_, place) -> place.passedBy(filedAtRemoval, filed));
+        return new Edited(row, held, met, deletion, editedAt, replacedAt);
+    }
+
     public Edited withRow(@Nullable Map<String, String> other) {
         return new Edited(other, places, met, deletion, editedAt, replacedAt);
     }

@@ -75,6 +75,13 @@ public record Place(
                 : new Place(value, version, inFile, inFile, null, !stands, agreed, former);
     }
 
+    /** After the file's cell has changed without meeting it, as when a merge brings or takes the row while the column is removed. */
+    Place passedBy(@Nullable String was, @Nullable String inFile) {
+        return agreedMillis == null && Objects.equals(previous, was) && !Objects.equals(was, inFile)
+                ? new Place(value, version, inFile, inFile, null, clashes, agreed, former)
+                : this;
+    }
+
     /** After the upload that it raced. */
     Place outrun(@Nullable String inFile, Upload upload) {
         return has(inFile) ? meet(inFile, upload) : written(value, version, inFile);

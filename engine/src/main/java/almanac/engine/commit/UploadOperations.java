@@ -20,7 +20,6 @@ import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Remembered;
-import almanac.engine.protocol.RuleOptions;
 import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
@@ -40,7 +39,6 @@ import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Commit;
-import almanac.format.snapshot.Deliveries;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Standing;
@@ -213,8 +211,7 @@ final class UploadOperations {
         long own = earlier != null && earlier.outcome() instanceof Outcome.Opened cutShort
                 ? cutShort.base()
                 : table.version();
-        RuleOptions rule = asked.options().ruleOptions();
-        Long firstSeenAt = Deliveries.firstSeenAt(rule.ifSource(), rule.source());
+        Long firstSeenAt = asked.options().ruleOptions().firstSeenAt();
         return firstSeenAt == null ? own : Math.min(own, Math.max(firstSeenAt, earliestBase()));
     }
 

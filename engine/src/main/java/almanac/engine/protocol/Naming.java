@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -75,6 +76,16 @@ record Naming(Columns table, Map<Long, String> names) {
                         .toList(),
                 key.stream().map(names::get).toList(),
                 table.schema().match());
+    }
+
+    /** Those of the names that it has for other columns than these. */
+    List<String> meaningOthers(Map<String, Long> idsByName) {
+        List<String> used = List.copyOf(idsByName.keySet());
+        List<Long> own = idsOf(used);
+        return IntStream.range(0, used.size())
+                .filter(at -> own.get(at) < Columns.NEW && !own.get(at).equals(idsByName.get(used.get(at))))
+                .mapToObj(used::get)
+                .toList();
     }
 
     /** A name that it lacks is that of a {@linkplain Columns#NEW new} column. */

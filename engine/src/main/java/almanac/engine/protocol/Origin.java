@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param merges how many the table had had
  * @param purges how many it had had when the upload was opened
- * @param opening null in a record of 0.3.0-preview, and for an upload that has no use for it
+ * @param opening null in a record of 0.3.0-preview
  * @param base the file that holds a replace's {@link Base}. The cleaner keeps all that it names while the upload is open
  * @param mergedMillis the time of its last merge
  * @param lapsedMillis the hours of its merges up to this time had ended at the opening
@@ -108,14 +108,16 @@ public record Origin(
         }
     }
 
-    /** Null if the history no longer tells, or if the upload has no use for it. */
+    /** Null if the history no longer tells, or if a rival has come since its base. */
     public static @Nullable Origin find(Upload upload, Table current, History history) {
         Lineage lineage = current.lineage();
         long base = upload.base();
-        if (current.base().replacedAt() <= base || upload.plan() instanceof UploadPlan.Merge) {
+        if (current.base().replacedAt() <= base
+                || upload.plan() instanceof UploadPlan.Merge
+                || upload.plan() instanceof UploadPlan.AsEdits) {
             return of(upload, current, lineage.purges());
         }
-        if (upload.plan() instanceof UploadPlan.AsEdits || upload.checks().rivalAt(current) > base) {
+        if (upload.checks().rivalAt(current) > base) {
             return null;
         }
         if (upload.plan() instanceof UploadPlan.Restore

@@ -8,6 +8,7 @@ import almanac.engine.core.Problem;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.rule.Terms.OnClash;
+import almanac.format.snapshot.Deliveries;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,6 +117,11 @@ public record RuleOptions(
                 overwriteMerges,
                 true,
                 allowLargeChange);
+    }
+
+    /** For a sync's upload, the version at which an earlier pass saw the same file. Otherwise null. */
+    public @Nullable Long firstSeenAt() {
+        return Deliveries.firstSeenAt(ifSource, source);
     }
 
     /** The field of a refusal that says that the renames don't fit the table's columns. */

@@ -9,6 +9,7 @@ import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Problem;
 import almanac.format.cells.Columns;
 import almanac.format.cells.Names;
+import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Table;
@@ -96,7 +97,7 @@ public final class UploadColumns {
             return own;
         }
         Map<Long, String> present = current.columns().names();
-        renames(current).forEach((id, name) -> present.replace(id, name));
+        newNames(current).forEach(present::replace);
         Map<Long, String> next = new LinkedHashMap<>();
         own.names().forEach((id, name) -> {
             if (id >= Columns.NEW || present.containsKey(id)) {
@@ -253,14 +254,46 @@ public final class UploadColumns {
         if (!mayChangeColumns() && !(plan instanceof UploadPlan.AsEdits)) {
             requireTablesColumns(current, naming.idsOf(header), header);
         }
+        requireOneMeaning(current, naming, header);
         return schema;
+    }
+
+    /**
+     * A file from before the opening may have the names of its own version, or may have been given today's. Nothing tells which, so each
+     * name that it uses must mean the same column either way.
+     */
+    private void requireOneMeaning(Table current, Naming naming, List<String> header) {
+        Long madeAt = options.base() != null ? options.base() : options.ruleOptions().firstSeenAt();
+        if (madeAt == null || madeAt >= firstVersion()) {
+            return;
+        }
+        Map<String, Long> used = new LinkedHashMap<>();
+        Map<Long, Rename> renames = renames(current);
+        renames.forEach((id, rename) -> used.put(rename.from(), id));
+        Set<String> givenUp = Schema.folded(used.keySet().stream());
+        List<Long> ids = naming.idsOf(header);
+        for (int column = 0; column < ids.size(); column++) {
+            if (!renames.containsKey(ids.get(column)) && !givenUp.contains(Schema.fold(header.get(column)))) {
+                used.put(header.get(column), ids.get(column));
+            }
+        }
+        Naming then = new Naming(current.columns(), namesSince(current, madeAt).getFirst());
+        List<String> ambiguous = then.meaningOthers(used);
+        if (!ambiguous.isEmpty()) {
+            throw UploadChecks.conflict(
+                            current,
+                            "The file is from version " + madeAt + ". What was called " + Problem.quote(ambiguous)
+                                    + " then has been renamed or removed since, so cells might land in the wrong column."
+                                    + " Make the file again from the current version, or save a changed export as edits.")
+                    .with("ambiguous_columns", ambiguous);
+        }
     }
 
     /** It may have or lack those that were added or removed without a file while it was open. */
     private void requireTablesColumns(Table current, List<Long> ids, List<String> header) {
         Set<Long> either = addedOrRemoved(current);
         Map<Long, String> missing = current.columns().names();
-        renames(current).forEach((id, name) -> missing.replace(id, name));
+        newNames(current).forEach(missing::replace);
         List<String> added = new ArrayList<>();
         for (int column = 0; column < ids.size(); column++) {
             if (missing.remove(ids.get(column)) == null && !either.contains(ids.get(column))) {
@@ -275,14 +308,27 @@ public final class UploadColumns {
 
     private Naming naming(Table current, List<String> header) {
         List<Map<Long, String>> all = namesSince(current, firstVersion());
-        Map<Long, String> renames = renames(current);
-        return Naming.of(
-                current.columns(), plan instanceof UploadPlan.AsEdits ? all.subList(0, 1) : all, renames, header);
+        if (!(plan instanceof UploadPlan.AsEdits)) {
+            return Naming.of(current.columns(), all, newNames(current), header);
+        }
+        Map<Long, String> exported = all.getFirst();
+        // The history has no step for a drop, so it mixes the names from before one with the next table's.
+        if (Schema.folded(exported.values().stream()).size() < exported.size()) {
+            throw UploadChecks.conflict(
+                    current, "The table may have been dropped after version " + upload.base() + ". Export it again.");
+        }
+        return new Naming(current.columns(), exported);
     }
 
-    /** The new names that its options give, by id. Their old names are those at its opening, or else later ones. */
-    private Map<Long, String> renames(Table current) {
-        Map<Long, String> renames = new HashMap<>();
+    private Map<Long, String> newNames(Table current) {
+        Map<Long, String> names = new HashMap<>();
+        renames(current).forEach((id, rename) -> names.put(id, rename.to()));
+        return names;
+    }
+
+    /** Those of its options, by id. Their old names are those at its opening, or else later ones. */
+    private Map<Long, Rename> renames(Table current) {
+        Map<Long, Rename> renames = new LinkedHashMap<>();
         AlmanacException first = null;
         if (options.ruleOptions().renames() == null) {
             return renames;
@@ -293,7 +339,7 @@ public final class UploadColumns {
                 options.ruleOptions()
                         .renamesIn(naming.schema())
                         .forEach(rename ->
-                                renames.put(naming.idsOf(List.of(rename.from())).getFirst(), rename.to()));
+                                renames.put(naming.idsOf(List.of(rename.from())).getFirst(), rename));
                 return renames;
             } catch (AlmanacException refusal) {
                 first = first != null ? first : refusal;

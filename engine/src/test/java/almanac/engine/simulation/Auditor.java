@@ -501,7 +501,7 @@ final class Auditor {
                 commit.kind(),
                 edits,
                 replaced,
-                ledger.idsAfter(ask, next, replaced),
+                ledger.idsAfter(ask, next, replaced).spelledAs(saved),
                 cluster.world.nowMillis(),
                 since));
     }

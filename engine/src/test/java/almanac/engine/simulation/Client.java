@@ -53,6 +53,9 @@ final class Client {
             } catch (AlmanacException e) {
                 cluster.world.note("client", what + " gets " + e.getMessage());
                 assertThat(e.code()).as(what).isNotEqualTo(ErrorCode.INTERNAL);
+                if (e.problem().details().containsKey("ambiguous_columns")) {
+                    tally.merge("ambiguous names", 1, Integer::sum);
+                }
                 reply = new Reply<>(null, e.code());
             }
             String outcome = reply.refusal() == null ? "ok" : reply.refusal().code();

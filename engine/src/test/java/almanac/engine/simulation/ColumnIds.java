@@ -1,8 +1,11 @@
 package almanac.engine.simulation;
 
+import almanac.format.cells.Schema;
+import almanac.format.snapshot.Table;
 import almanac.reference.Place;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -13,9 +16,14 @@ import java.util.TreeSet;
  * again has the same ones.
  *
  * @param isAsSent whether its file came with just these columns, and none has come or gone since
+ * @param spelling its names as the table spells them, once it is committed. An undo may have nothing else to take back
  */
-record ColumnIds(Map<String, String> byName, boolean isAsSent) {
+record ColumnIds(Map<String, String> byName, boolean isAsSent, List<String> spelling) {
     static final ColumnIds NONE = new ColumnIds(Map.of(), true);
+
+    ColumnIds(Map<String, String> byName, boolean isAsSent) {
+        this(byName, isAsSent, List.of());
+    }
 
     static ColumnIds first(Model table) {
         Map<String, String> ids = new TreeMap<>();
@@ -46,6 +54,19 @@ record ColumnIds(Map<String, String> byName, boolean isAsSent) {
     Map<String, String> names() {
         Map<String, String> names = new TreeMap<>();
         byName.forEach((name, id) -> names.put(id, name));
+        return names;
+    }
+
+    ColumnIds spelledAs(Table saved) {
+        return new ColumnIds(byName, isAsSent, saved.exists() ? saved.schema().columns() : List.of());
+    }
+
+    /** As {@link #names}, in the table's spelling. */
+    Map<String, String> spelledNames() {
+        Map<String, String> names = names();
+        spelling.stream()
+                .filter(name -> byName.containsKey(Schema.fold(name)))
+                .forEach(name -> names.put(of(Schema.fold(name)), name));
         return names;
     }
 

@@ -5,6 +5,7 @@ import almanac.engine.protocol.Edit;
 import almanac.format.cells.ColumnChange;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.Commit;
+import almanac.reference.Edited;
 import almanac.reference.Place;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,8 +28,13 @@ record ColumnStory(List<Ledger.Step> steps) {
      * @param own those that it comes with
      * @param after the table's from its commit on
      * @param fits whether it has the table's columns, but for those that came or went while it was open
+     * @param isAmbiguous whether one of its names meant another column at its declared base
      */
-    record Fit(ColumnIds own, ColumnIds after, boolean fits) {}
+    record Fit(ColumnIds own, ColumnIds after, boolean fits, boolean isAmbiguous) {
+        Fit(ColumnIds own, ColumnIds after) {
+            this(own, after, true, false);
+        }
+    }
 
     private Ledger.Step last() {
         return steps.getLast();
@@ -73,9 +79,9 @@ record ColumnStory(List<Ledger.Step> steps) {
         if (later.stream().anyMatch(Ledger.Step::isPurge)) {
             throw ErrorCode.VERSION_EXPIRED.because("");
         }
-        Map<String, String> before = steps.get(at - 1).ids().names();
-        Map<String, String> after = steps.get(at).ids().names();
-        Map<String, String> names = last().ids().names();
+        Map<String, String> before = steps.get(at - 1).ids().spelledNames();
+        Map<String, String> after = steps.get(at).ids().spelledNames();
+        Map<String, String> names = last().ids().spelledNames();
         Set<String> others = new TreeSet<>(names.keySet());
         Stream.concat(before.keySet().stream(), after.keySet().stream())
                 .distinct()
@@ -86,9 +92,10 @@ record ColumnStory(List<Ledger.Step> steps) {
                     names.compute(id, (_, _) -> before.get(id));
                     others.remove(id);
                 });
-        if (names.equals(last().ids().names())) {
+        if (names.equals(last().ids().spelledNames())) {
             throw ErrorCode.CONFLICT.because("");
         }
+        names.replaceAll((_, name) -> Schema.fold(name));
         return changed(ColumnIds.withFreeNames(names, others));
     }
 
@@ -151,7 +158,12 @@ record ColumnStory(List<Ledger.Step> steps) {
             shown.compute(key, (_, cell) -> place != null ? place.value() : cell);
         });
         filed.forEach(shown::putIfAbsent);
-        return table.withCells(name, shown, filed, cells(was.erased(), old));
+        Model back = table.withCells(name, shown, filed, cells(was.erased(), old));
+        Map<String, String> filedThen = cells(was.file(), old);
+        Map<String, String> filedNow = cells(back.file(), name);
+        Map<String, Edited> edited = new TreeMap<>(back.edited());
+        edited.replaceAll((key, held) -> held.withCellBack(name, filedThen.get(key), filedNow.get(key)));
+        return back.with(edited);
     }
 
     private static Map<String, String> cells(Map<String, Map<String, String>> rows, String column) {
@@ -172,7 +184,7 @@ record ColumnStory(List<Ledger.Step> steps) {
             }
             header.remove(file.key());
             ColumnIds first = ColumnIds.first(Model.of(file.key(), header, Map.of()));
-            return new Fit(first, first, true);
+            return new Fit(first, first);
         }
         List<Ledger.Step> since = steps.subList(Math.min(firstStepOf(openedAt), steps.size() - 1), steps.size());
         List<Map<String, String>> namings = new ArrayList<>();
@@ -196,6 +208,13 @@ record ColumnStory(List<Ledger.Step> steps) {
                 .toList()
                 .forEach(name -> own.put(ColumnIds.added(name, table.version() + 1), name));
 
+        Map<String, String> meant = new HashMap<>(ColumnIds.of(own, true).byName());
+        meant.values().removeAll(given.keySet());
+        Map<String, String> renamed = ColumnIds.of(given, true).byName();
+        ask.renames().forEach((from, to) -> meant.put(from, renamed.get(to)));
+        Long base = ask.options().base();
+        boolean isAmbiguous = base != null && base < openedAt && meantOthersAt(base, meant);
+
         Set<String> changed = cameOrWent(since);
         Map<String, String> present = last().ids().names();
         given.forEach(present::replace);
@@ -208,14 +227,29 @@ record ColumnStory(List<Ledger.Step> steps) {
         });
         boolean fits = after.equals(present);
         if (ask.isMerge()) {
-            return new Fit(ColumnIds.of(own, true), last().ids(), fits);
+            return new Fit(ColumnIds.of(own, true), last().ids(), fits, isAmbiguous);
         }
         if (Set.copyOf(after.values()).size() < after.size()) {
             throw (ask.options().allowSchemaChange() || fits ? ErrorCode.CONFLICT : ErrorCode.SCHEMA_MISMATCH)
                     .because("");
         }
         return new Fit(
-                ColumnIds.of(own, true), ColumnIds.of(after, after.keySet().equals(own.keySet())), fits);
+                ColumnIds.of(own, true), ColumnIds.of(after, after.keySet().equals(own.keySet())), fits, isAmbiguous);
+    }
+
+    /**
+     * Whether a name that an upload uses meant another column at its declared base, or at the table's making if that came later.
+     *
+     * @param meant the columns that they mean now
+     */
+    private boolean meantOthersAt(long base, Map<String, String> meant) {
+        ColumnIds then = steps.subList(firstStepOf(base), steps.size()).stream()
+                .filter(step -> step.table().exists())
+                .map(Ledger.Step::ids)
+                .findFirst()
+                .orElseThrow();
+        return meant.keySet().stream()
+                .anyMatch(name -> then.of(name) != null && !then.of(name).equals(meant.get(name)));
     }
 
     /** By id. The old names are those of the first version that they fit. */
@@ -273,7 +307,7 @@ record ColumnStory(List<Ledger.Step> steps) {
         ColumnIds now = last().ids();
         if (!source.table().exists()) {
             ColumnIds same = new ColumnIds(now.byName(), true);
-            return new Fit(same, same, true);
+            return new Fit(same, same);
         }
         Map<String, String> then = steps.get(firstStepOf(base)).ids().names();
         Map<String, String> names = source.ids().names();
@@ -290,7 +324,7 @@ record ColumnStory(List<Ledger.Step> steps) {
         }
         boolean isAsSent = source.ids().isAsSent()
                 && names.keySet().equals(source.ids().names().keySet());
-        return new Fit(source.ids(), ColumnIds.of(ColumnIds.withFreeNames(names, later), isAsSent), true);
+        return new Fit(source.ids(), ColumnIds.of(ColumnIds.withFreeNames(names, later), isAsSent));
     }
 
     /** Whether a merge came after a version, while the table was without one of these columns. */

@@ -1,6 +1,7 @@
 package almanac.engine.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.Body;
@@ -35,7 +36,7 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged, 
                 new StringBuilder(String.join(",", StoryKeys.current().columns(header))).append('\n');
         for (Map<String, String> row : rows) {
             text.append(header.stream()
-                            .map(column -> row.getOrDefault(Schema.fold(column), ""))
+                            .map(column -> requireNonNull(row.get(Schema.fold(column)), column))
                             .collect(Collectors.joining(",")))
                     .append('\n');
         }

@@ -22,7 +22,6 @@ record Gates(EditPolicy policy) {
                 .flatMap(part -> part.rows().stream())
                 .anyMatch(row -> !Csv.isRemoval(row)
                         && names.keySet().stream()
-                                .filter(row::containsKey)
                                 .anyMatch(name -> refuse(Map.of(names.get(name), row.get(name)))));
     }
 

@@ -642,6 +642,9 @@ final class Ledger {
         if ((!ask.options().allowSchemaChange() || ask.isMerge()) && !(hasKey && fit.fits())) {
             verdict.must().add(ErrorCode.SCHEMA_MISMATCH);
         }
+        if (fit.isAmbiguous()) {
+            verdict.must().add(ErrorCode.CONFLICT);
+        }
         return fit;
     }
 

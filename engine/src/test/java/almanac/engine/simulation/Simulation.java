@@ -102,13 +102,14 @@ final class Simulation {
         });
     }
 
-    /** A story with one more client, which changes columns. Every other one has purges too, and every third several feeds. */
+    /** A story with a client that changes columns, and one that sends old files. Every other one has purges too, and every third several feeds. */
     static void runWithColumns(long seed, Map<String, Integer> tally) {
         World.run(seed, outside -> {
             boolean hasFeeds = seed % 3 == 0;
             Simulation story = new Simulation(outside, seed % 7 < 3, seed % 11 < 3, seed % 5 < 2, hasFeeds, tally);
             Uploader changer = new Uploader(story.work);
             story.keepBusy(1, story.dice.oneOf(500, 2000), () -> changer.changeColumns(story.work.anyTable()));
+            story.keepBusy(1, 3000, new Uploader(story.work)::sendOldFile);
             story.keepBusy(hasFeeds ? 2 : 1, 500, new Uploader(story.work)::step);
             story.keepBusy(seed % 2 == 0 ? 1 : 0, 3000, new Purger(story.work)::step);
             story.play();

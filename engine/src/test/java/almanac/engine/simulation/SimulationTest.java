@@ -113,6 +113,7 @@ class SimulationTest {
                         seed -> Simulation.runWithColumns(seed, tally),
                         "columns ok",
                         "upload over a column",
+                        "ambiguous names",
                         "purged columns");
     }
 

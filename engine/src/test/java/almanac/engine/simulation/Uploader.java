@@ -63,6 +63,15 @@ final class Uploader {
                 : dice.chance(0.3)
                         ? work.anyMerge(ledger)
                         : dice.chance(0.2) ? work.anyChangedExport(ledger) : work.anyUpload(ledger);
+        send(ledger, replace);
+    }
+
+    void sendOldFile() {
+        Ledger ledger = work.anyTable();
+        send(ledger, work.anyOldFile(ledger));
+    }
+
+    private void send(Ledger ledger, Intent.Replace replace) {
         Ask ask = work.auditor.ask(ledger, replace);
         UploadResult result = dice.chance(0.5) ? inOneRequest(ask, replace) : inParts(ask, replace);
         if (result != null && result.inReview()) {

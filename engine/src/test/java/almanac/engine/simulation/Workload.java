@@ -5,6 +5,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.protocol.Duplicates;
 import almanac.engine.protocol.RuleOptions;
 import almanac.engine.protocol.UploadOptions;
+import almanac.format.cells.Schema;
 import almanac.format.rule.Terms;
 import almanac.reference.Edited;
 import java.util.ArrayList;
@@ -265,6 +266,32 @@ final class Workload {
                         List.of(new Csv(headerFor(shape), dice.shuffled(rows.values()), false, dice.chance(0.15)))));
     }
 
+    /** A recent version's rows under its own names, as a replace or a merge that declares it and keeps what came since. */
+    Intent.Replace anyOldFile(Ledger ledger) {
+        Intent.Replace export = anyChangedExport(ledger);
+        UploadOptions like = export.options();
+        RuleOptions rule = dice.chance(0.7)
+                ? new RuleOptions(null, null, null, null, RuleOptions.Mode.MERGE, null)
+                : maybeReviewed(RuleOptions.UNSTATED);
+        UploadOptions options = new UploadOptions(
+                null,
+                like.base(),
+                false,
+                null,
+                false,
+                true,
+                Duplicates.REFUSE,
+                like.allowEmpty(),
+                dice.chance(0.5),
+                null,
+                null,
+                null,
+                rule,
+                like.keyChoice(),
+                null);
+        return new Intent.Replace(options, export.key(), export.parts());
+    }
+
     /** Seldom any. Two columns may swap their names. */
     private Map<String, String> anyRenames(Model table) {
         if (!table.exists() || dice.chance(0.88)) {
@@ -296,7 +323,8 @@ final class Workload {
     Intent.Replace withAnotherRow(Intent.Replace replace) {
         Csv file = replace.parts().getFirst();
         List<Map<String, String>> rows = new ArrayList<>(file.rows());
-        rows.add(row(Model.of(replace.key(), new TreeSet<>(COLUMNS), Map.of()), uniqueKey(), null, 1));
+        Set<String> columns = new TreeSet<>(Schema.folded(file.header().stream()));
+        rows.add(row(Model.of(replace.key(), columns, Map.of()), uniqueKey(), null, 1));
         rows.getLast().put(Csv.DELETE_COLUMN, "");
         return new Intent.Replace(
                 replace.options(), replace.key(), List.of(new Csv(file.header(), rows, file.ragged())));
