@@ -29,12 +29,13 @@ public record Merges(Map<String, Row> byKey) {
             return row;
         }
 
+        /** Those of removed columns stay, since an undo can bring such a column back after a repeat. */
         Row within(Collection<String> columns) {
             if (cells == null) {
                 return this;
             }
             Map<String, String> left = new TreeMap<>(cells);
-            left.keySet().retainAll(columns);
+            left.keySet().removeIf(name -> !columns.contains(name) && !Place.isRemoved(name));
             return new Row(left, version, mayBeForgotten);
         }
     }
