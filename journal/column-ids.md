@@ -27,7 +27,7 @@ Columns were known by name, so each feature that compared two versions had to fo
 - An undo of an added column removes it, so that can be undone as well.
 - A change can't be undone after a purge, and a token that may only edit can't undo one.
 - `GET T` no longer lists the rules of removed columns.
-- Adding a column asks nothing of the quota.
+- Adding a column asked nothing of the quota. That was [reversed](bugs/room-outside-quotas.md#added-columns).
 
 [The engine's notes](../engine/README.md#changes-of-columns) have the other rare cases.
 
@@ -36,7 +36,7 @@ Columns were known by name, so each feature that compared two versions had to fo
 - While a table has removed columns, each put reads its row first, as a patch does.
 - A lookup in a changed table copies each row once more, until the next new file.
 - The first replace after a column was added or removed is stored whole.
-- A fold writes a byte for each added column into each row, and can take a tenant past its quota by that much.
+- A fold writes a byte for each added column into each row, which the quota counts ahead.
 
 ## How it is tested
 

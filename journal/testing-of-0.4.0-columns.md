@@ -44,9 +44,9 @@ No step differed from the model. A kill came up to 0.4 s after its step began, s
 | Finding | State |
 |---|---|
 | [openapi.json lacked the change `columns`](bugs/changes-of-columns-missing-from-openapi.md) | Fixed |
-| A file with `base=N&on_conflict=rebase` is read by the names at its opening, and not by those of version N. After `a` and `b` had swapped names, an export of N put each column's cells into the other. With `as_edits` the same file follows the swap, and without `on_conflict=rebase` it is refused | Open. The contract reads a later upload by the new names, so I left it |
+| A file with `base=N&on_conflict=rebase` is read by the names at its opening, and not by those of version N. After `a` and `b` had swapped names, an export of N put each column's cells into the other. With `as_edits` the same file follows the swap, and without `on_conflict=rebase` it is refused | [Fixed](bugs/old-file-read-by-new-names.md) since |
 | A merge in parts outlasts a purge, and its parts keep the removed column's cells until it ends. `almanac_erasure_pending_tables` falls to 0 all the same. Its commit shows none of them, even in a new column of that name | Now in the manual |
-| After a recovery, the undo of a change of columns is rightly refused. But it blames a new file, and suggests restoring a version that the backup doesn't have | Open |
+| After a recovery, the undo of a change of columns is rightly refused. But it blames a new file, and suggests restoring a version that the backup doesn't have | [Fixed](bugs/undo-suggests-a-lost-version.md) since |
 | A review that was sent while a column was removed empties that column, if the removal is undone before the approval | As the engine's notes say. The approval can be undone |
 
 ## Wrong guesses

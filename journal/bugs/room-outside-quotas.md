@@ -33,6 +33,16 @@ Any bound by the quota has that fault. The manual lets a table take any number o
 
 The two tests show the same conflict. `trailOfMergesCountsUntilTheNextFile` wants one merge to count, and `mergesThatChangeNoSizeLeaveRoomForNightlyFiles` wants nine not to. Whoever changes the promises must replace one of them.
 
+## Added columns
+
+Release 0.4.0-preview added a column without asking the quota, and a fold or a purge then wrote a byte for it into each row. With 50 added columns, a purge took a table of 5,000 rows from 78,430 bytes to 346,260.
+A model fixed that: the byte counts from the moment that the column is added, which can get 507 again, as in 0.3.0. Nothing new is stored, so a node of the preview just doesn't count it.
+
+- To refuse the fold instead would have left the purge, which must always go on.
+- To charge only keyed files was a wrong guess. The figures above are of row files.
+- No record says whether a file has been padded, so a padded one counts those bytes twice until the next new file. An exact count would need a new field, and so a new level.
+- A wider row also has a longer header. In the test, the purged table was 5 to 10% larger than what had been counted.
+
 ## Cost
 
 A base lists the size of each earlier file, in its format 5. Files that an earlier release replaced count as nothing until they expire. The limits on dropped tables and open parts are checked before a commit, so requests that run at once may pass them by a little.

@@ -1,6 +1,7 @@
 package almanac.engine.commit;
 
 import almanac.engine.catalog.Horizon;
+import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.protocol.ColumnChanges;
 import almanac.engine.protocol.EditRights;
@@ -21,7 +22,7 @@ import java.util.List;
  * Enters in a draft a change of columns, or its undo. The next base differs only in its {@link Columns}, and the next snapshot has the
  * same runs, so nothing is read, and the copies keep all their files. It carries the tenure on.
  */
-record ColumnOperations(Node node, Draft draft, DraftPlacement placement) {
+record ColumnOperations(Node node, History history, Draft draft, DraftPlacement placement) {
     Outcome change(Operation.ChangeColumns operation) {
         return draft.onceAlone(operation.request(), () -> {
             Table table = draft.table();
@@ -36,7 +37,7 @@ record ColumnOperations(Node node, Draft draft, DraftPlacement placement) {
                     operation,
                     change != null
                             ? ColumnChanges.after(table, change)
-                            : ColumnChanges.afterUndoing(table, operation.undone()));
+                            : ColumnChanges.afterUndoing(table, operation.undone(), history));
             return ended(operation.upload(), table.version());
         });
     }

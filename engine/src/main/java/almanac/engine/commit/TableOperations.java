@@ -66,7 +66,7 @@ final class TableOperations {
                 draft.onceAlone(request, () -> create(request, schema));
             case Operation.DropTable(Request request) -> draft.onceAlone(request, () -> drop(request));
             case Operation.Configure configure -> draft.onceAlone(configure.request(), () -> configure(configure));
-            case Operation.ChangeColumns change -> new ColumnOperations(node, draft, placement).change(change);
+            case Operation.ChangeColumns change -> new ColumnOperations(node, history, draft, placement).change(change);
             case Operation.NoteSync noting -> draft.onceAlone(noting.request(), () -> noteSync(noting));
             case Operation.OpenUpload open -> uploads.open(open.upload(), open.file());
             case Operation.CommitUpload commit -> uploads.commit(commit);

@@ -299,6 +299,11 @@ public final class History {
         return oldest(current, current.base().oldestVersion());
     }
 
+    /** Whether an earlier version of the table is still there to be read or restored. */
+    public boolean hasRowsOf(Table current, long version) {
+        return keptAt(current, version) != null || version >= oldestVersion(current);
+    }
+
     /** The oldest version whose commit is in the history, whether or not its rows are. */
     public long oldestCommit(Table current) {
         return oldest(current, 0);

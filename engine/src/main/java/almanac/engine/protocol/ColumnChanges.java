@@ -7,6 +7,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
+import almanac.engine.history.History;
 import almanac.format.cells.ColumnChange;
 import almanac.format.cells.Columns;
 import almanac.format.cells.Rename;
@@ -72,14 +73,14 @@ public final class ColumnChanges {
     }
 
     /** Later changes stay. A column that is in the way of one that gets its name back takes a free name. */
-    public static Columns afterUndoing(Table table, long upload) {
+    public static Columns afterUndoing(Table table, long upload, History history) {
         ColumnHistory.Step step = table.lineage().columns().requestOf(upload);
         if (step == null) {
             throw expired();
         }
         if (step.version() < table.lineage().tenure().version()
                 || step.version() <= table.lineage().purgedAt()) {
-            throw tooLateToUndo(table, step.version());
+            throw tooLateToUndo(table, step.version(), history);
         }
         Map<Long, String> next = table.columns().names();
         Set<Long> others = new HashSet<>(next.keySet());
@@ -95,14 +96,18 @@ public final class ColumnChanges {
         return checked(table.columns().showing(withFreeNames(next, others)));
     }
 
-    /** The refusal to undo the change that made a version, which a new file, a purge or many changes have followed. */
-    public static AlmanacException tooLateToUndo(Table table, long version) {
-        return version < table.lineage().tenure().version()
-                ? UploadChecks.conflict(
-                        table,
-                        "The table has had a new file since that change of columns. To go back, restore version "
-                                + (version - 1) + ".")
-                : expired();
+    /** The refusal to undo the change that made a version, which a new file, a recovery, a purge or many changes have followed. */
+    public static AlmanacException tooLateToUndo(Table table, long version, History history) {
+        if (version >= table.lineage().tenure().version()) {
+            return expired();
+        }
+        return UploadChecks.conflict(
+                table,
+                history.hasRowsOf(table, version - 1)
+                        ? "The table has had a new file since that change of columns. To go back, restore version "
+                                + (version - 1) + "."
+                        : "The table has had a new file or a recovery since that change of columns, and no longer has the"
+                                + " version before it. Change the columns again, and upload any cells that you need.");
     }
 
     /** What the history shows of a step. */

@@ -21,6 +21,7 @@ public enum Growth {
             amounts.put(NAMES, 1L);
         }
         if (after.version() > before.version()) {
+            long padding = after.paddingBytes() - before.paddingBytes();
             amounts.putAll(
                     switch (after.snapshot().commit().kind()) {
                         case CREATE, REPLACE ->
@@ -28,8 +29,9 @@ public enum Growth {
                                     TABLES,
                                     before.exists() ? 0L : 1L,
                                     BYTES,
-                                    after.base().file().bytes() - before.bytes());
-                        case COLUMNS, EDIT, EXPIRY, RESTORE, DROP, RECOVER -> Map.of();
+                                    after.base().file().bytes() - before.bytes() + padding);
+                        case COLUMNS -> Map.of(BYTES, padding);
+                        case EDIT, EXPIRY, RESTORE, DROP, RECOVER -> Map.of();
                     });
         }
         amounts.values().removeIf(amount -> amount <= 0);

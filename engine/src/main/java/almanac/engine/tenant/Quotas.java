@@ -237,7 +237,8 @@ public final class Quotas {
             }
             Tasks.attempt("measure", () -> {
                 Table table = node.snapshots().at(pointer.get());
-                bytes.replace(pointer.name(), table.bytes());
+                // A fold or a purge writes the padding without asking, so it counts ahead.
+                bytes.replace(pointer.name(), table.bytes() + table.paddingBytes());
                 editBytes[0] += table.snapshot().historyBytes().kept(expiredBefore);
                 long fileBytes = table.base()
                         .earlier(expiredBefore, horizon.undo().expiredBefore())

@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Placement;
@@ -13,7 +14,9 @@ import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limit;
 import almanac.engine.core.Role;
+import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
+import almanac.engine.history.History;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
@@ -21,6 +24,8 @@ import almanac.engine.tenant.Crowding;
 import almanac.engine.tenant.Quotas;
 import almanac.engine.tenant.Room;
 import almanac.format.cells.ColumnChange;
+import almanac.format.cells.Rename;
+import almanac.format.snapshot.Table;
 import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +34,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HardQuotasTest {
     @Test
@@ -65,17 +72,57 @@ class HardQuotasTest {
     }
 
     @Test
-    void columnsThatAreAddedTakeNoneOfTheQuotaOfBytes() {
+    void columnsThatAreAddedAtOnceStayWithinTheQuotaOfBytes() {
         Scene.small(scene -> {
             IntStream.range(0, 8).forEach(name -> scene.send(scene.upload(named(name), "", Scene.file(200, "1"))));
             scene.auditor.stop();
             long narrow = usage(scene).bytes();
-            limit(scene, Limit.STORAGE_BYTES, narrow);
+            scene.outside.await(addColumns(scene, 0));
+            long each = usage(scene).bytes() - narrow;
+            assertThat(each).isEqualTo(200 * 50);
+            limit(scene, Limit.STORAGE_BYTES, narrow + 3 * each + each / 2);
 
-            IntStream.range(0, 8).forEach(name -> scene.outside.await(addColumns(scene, name)));
+            FairnessTest.all(7, name -> addColumns(scene, name + 1));
             scene.outside.sleep(5000);
 
-            assertThat(usage(scene).bytes()).isEqualTo(narrow);
+            assertThat(usage(scene).bytes()).isEqualTo(narrow + 3 * each);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgeThatWritesAddedColumnsCellsStoresAboutWhatWasCounted(boolean hasRowFiles) {
+        Settings.Sizes sizes = hasRowFiles
+                ? new Settings.Sizes(100, 100, 1 << 20, 1 << 20, 3000, 1 << 20, 1 << 20, 20)
+                : Settings.Sizes.DEFAULT;
+        Scene.withSizes(sizes, 1000, scene -> {
+            scene.auditor.stop();
+            scene.send(scene.upload(named(0), "", Scene.file(1000, "1")));
+            scene.send(scene.edit(named(0), Edit.Op.DELETE, "k0"));
+            scene.outside.await(addColumns(scene, 0));
+            long counted = usage(scene).bytes();
+
+            scene.call(engine -> engine.builder().purges().purge(named(0), new Caller("", "purge")));
+
+            Table purged = scene.call(engine -> new History(engine.node()).latest(named(0)));
+            assertThat(purged.base().file().hasRowFiles()).isEqualTo(hasRowFiles);
+            assertThat(purged.bytes()).isCloseTo(counted, withinPercentage(15));
+        });
+    }
+
+    @Test
+    void columnsAreRenamedAndRemovedPastTheQuotaAndThatIsUndone() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", Scene.file(200, "1"));
+            ColumnChangesTest.add(scene, "b");
+            limit(scene, Limit.STORAGE_BYTES, 100);
+
+            assertRefused(ErrorCode.STORAGE_FULL, () -> ColumnChangesTest.add(scene, "c"));
+            scene.undo(ColumnChangesTest.change(
+                    scene, new ColumnChange(List.of(), List.of("b"), List.of(new Rename("a", "c")))));
+
+            assertThat(scene.rows()).contains("k0,1,");
         });
     }
 

@@ -5,13 +5,17 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.catalog.Erasure;
+import almanac.engine.catalog.Recovered;
 import almanac.engine.copy.Census;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.history.History;
+import almanac.engine.protocol.ColumnChanges;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.cells.ColumnChange;
 import almanac.format.cells.Rename;
@@ -122,6 +126,35 @@ class RemovedColumnsTest {
             scene.restore(removal.version() - 1);
 
             assertThat(scene.rows()).isEqualTo(rows);
+        });
+    }
+
+    @Test
+    void refusedUndoSuggestsARestoreOnlyWhileTheHistoryHasItsVersion() {
+        play(scene -> {
+            UploadResult removal = change(scene, REMOVAL);
+            scene.replace("", file("id,a", "new"));
+            assertThatThrownBy(() -> scene.undo(removal))
+                    .hasMessageContaining("restore version " + (removal.version() - 1));
+
+            scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+
+            assertThatThrownBy(() -> scene.undo(removal))
+                    .hasMessageContaining("no longer has")
+                    .hasMessageNotContaining("restore");
+        });
+    }
+
+    @Test
+    void refusedUndoSuggestsNoRestoreAfterARecovery() {
+        play(scene -> {
+            UploadResult removal = change(scene, REMOVAL);
+            Table recovered = new Recovered(Recovered.LEAST_JUMP).jump(latest(scene), 1, 0);
+
+            AlmanacException refusal = scene.call(
+                    engine -> ColumnChanges.tooLateToUndo(recovered, removal.version(), new History(engine.node())));
+
+            assertThat(refusal).hasMessageContaining("recovery").hasMessageNotContaining("restore");
         });
     }
 

@@ -92,6 +92,11 @@ public record Table(Snapshot snapshot, Base base) {
         return base.file().bytes() + Run.bytes(snapshot.edits());
     }
 
+    /** The most that its file grows when it is written anew, since each row then gets a byte for each added column. */
+    public long paddingBytes() {
+        return exists() ? Math.max(0, base.file().rows()) * columns().addedCells() : 0;
+    }
+
     public Standing standing() {
         return lineage().standing();
     }
