@@ -71,8 +71,32 @@ def follow_sender():
         time.sleep(0.1)
 
 
+def report(sending, index, end, sent, live):
+    time.sleep(1.1)
+    first = max((sample for sample in samples if sample[0] < end - live), key=lambda sample: sample[0])
+    last = min((sample for sample in samples if sample[0] > end), key=lambda sample: sample[0], default=samples[-1])
+    ran, waited, most = collections.Counter(), collections.Counter(), (0, 0)
+    for task, (kind, *now) in last[1].items():
+        more = tuple(new - old for new, old in zip(now, first[1].get(task, (0, 0, 0))[1:]))
+        ran[kind], waited[kind] = ran[kind] + more[0], waited[kind] + more[1]
+        most = max(most, more) if kind == "loop" else most
+    during = [row for row in csv.DictReader(open(timeline)) if end - live < int(row["ended_epoch_seconds"]) < end + 1][-7:]
+    column = lambda pattern: [max(float(cell) for name, cell in row.items() if re.fullmatch(pattern, name)) for row in during]
+    print(f"{sending}+{index} {sent} +{live - sent:.2f} p99", *(f"{p99:.1f}" for p99 in column("lookup_others_p99_ms")), f"edit {max(column('visible.*max_ms')):.0f}",
+          *(f"{kind} {ran[kind]:.1f}/{waited[kind]:.1f}" for kind in ("sender", "parse", "index", "bulk", "jit", "load")), f"loop {most[0]:.1f}/{most[1]:.1f}",
+          f"cores {last[2]} stolen {last[3][7] - first[3][7]:.1f}", flush=True)
+    if len(results) == 1:
+        steps = [(later - earlier) // 10_000_000 for earlier, later in zip(progress, progress[1:])]
+        print("10 MB in each 0.1 s:", " ".join(map(str, steps[-70:])).lstrip("0 "), flush=True)
+
+
+# The benchmark then stops its nodes and deletes its files.
+deadline = threading.Timer(int(os.environ.get("SECONDS_AT_MOST", 600)), command.terminate)
+deadline.daemon, began = True, time.time()
+deadline.start()
 for line in command.stdout:
     if "tables in" in line:
+        print(f"set up after {time.time() - began:.0f} s", flush=True)
         find_processes()
         threading.Thread(target=follow, daemon=True).start()
         threading.Thread(target=follow_sender, daemon=True).start()
@@ -80,23 +104,9 @@ for line in command.stdout:
         results.append((time.time(), float(found[1]), float(found[2])))
         sending, index = order[len(results) % len(order)]
         way = SENDING[sending] | {"index": INDEX[index]}
+        report(*order[len(results) - 1], *results[-1])
+        if len(results) == len(order):
+            command.terminate()
     elif re.match("WRONG|FAILED|almanac", line):
-        print(line[:200], end="")
-steps = [(later - earlier) // 10_000_000 for earlier, later in zip(progress, progress[1:])]
-print("first replace, 10 MB in each 0.1 s:", " ".join(map(str, steps[-80:])).lstrip("0 "))
-print("index ms:", *re.findall(r"The index of \d+ rows took (\d+) ms", logs[0].read())[1:])
-seconds = [(int(row["ended_epoch_seconds"]), row) for row in csv.DictReader(open(timeline))]
-for (sending, index), (end, sent, live) in zip(order, results):
-    first = max((sample for sample in samples if sample[0] < end - live), key=lambda sample: sample[0])
-    last = min((sample for sample in samples if sample[0] > end), key=lambda sample: sample[0])
-    ran, waited, most = collections.Counter(), collections.Counter(), (0, 0)
-    for task, (kind, *now) in last[1].items():
-        more = tuple(new - old for new, old in zip(now, first[1].get(task, (0, 0, 0))[1:]))
-        ran[kind], waited[kind] = ran[kind] + more[0], waited[kind] + more[1]
-        most = max(most, more) if kind == "loop" else most
-    during = [row for second, row in seconds if end - live < second < end + 1]
-    column = lambda pattern: [max(float(cell) for name, cell in row.items() if re.fullmatch(pattern, name)) for row in during]
-    print(f"{sending}+{index} {sent} +{live - sent:.2f} p99", *(f"{p99:.1f}" for p99 in column("lookup_others_p99_ms")), f"edit {max(column('visible.*max_ms')):.0f}",
-          *(f"{kind} {ran[kind]:.1f}/{waited[kind]:.1f}" for kind in ("sender", "parse", "index", "bulk", "jit", "load")), f"loop {most[0]:.1f}/{most[1]:.1f}",
-          f"cores {last[2]} stolen {last[3][7] - first[3][7]:.1f}")
-sys.exit(command.wait())
+        print(line[:200], end="", flush=True)
+print("index ms:", *(re.findall(r"The index of \d+ rows took (\d+) ms", logs[0].read())[1:] if logs else []), f"after {time.time() - began:.0f} s")
