@@ -107,13 +107,20 @@ public final class Learner {
                 }
                 current = lesson;
             }
-            Codec result = current.attend();
-            synchronized (this) {
-                if (current.equals(lesson)) {
-                    codec = result;
-                    lesson = null;
-                }
+            Codec result = null;
+            try {
+                result = current.attend();
+            } finally {
+                end(current, result);
             }
+        }
+    }
+
+    /** One that has failed leaves the codec as it was. */
+    private synchronized void end(Lesson ended, @Nullable Codec result) {
+        if (ended.equals(lesson)) {
+            codec = result == null ? codec : result;
+            lesson = null;
         }
     }
 
