@@ -297,6 +297,9 @@ public final class Erasures implements AutoCloseable {
         for (Node node : cluster.withRole("serve")) {
             expectRows("The rows on " + node.id() + " " + when, keys, settle(_ -> http.send(node, lookup, TIMEOUT)));
         }
+        if (local.isKilled()) {
+            return; // It is to be down through the erasure, and is started for the checks after that.
+        }
         expectRows("The rows of a local table " + when, keys, settle(_ -> {
             Reply reply = local.lookUp(TABLE, keys, version.get());
             return reply.json().path("local").asBoolean(false) ? reply : Reply.of(0, reply.json());

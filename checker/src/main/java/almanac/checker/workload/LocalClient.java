@@ -144,6 +144,11 @@ final class LocalClient implements AutoCloseable {
         }
     }
 
+    /** One that has ended by itself doesn't count. */
+    boolean isKilled() {
+        return run == null;
+    }
+
     synchronized void kill() {
         Run last = run;
         run = null;
