@@ -11,6 +11,7 @@ import almanac.engine.history.History;
 import almanac.engine.rebase.LeftOut;
 import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.Replacement;
+import almanac.engine.rebase.UnfitMerges;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Lineage;
@@ -227,12 +228,7 @@ public final class UploadChecks {
     }
 
     AlmanacException misfit(Table current, String why) {
-        return conflict(
-                        current,
-                        "Merges after version " + base + " " + why
-                                + ", and don't fit the file that would come back. To give them up, restore version "
-                                + (base - 1) + ".")
-                .with("unfit_merges", true);
+        return UnfitMerges.refusal(current, base, why);
     }
 
     /** For a file that was exported with so many rows, and now lacks some of them. */

@@ -263,7 +263,8 @@ public final class UploadColumns {
      * name that it uses must mean the same column either way.
      */
     private void requireOneMeaning(Table current, Naming naming, List<String> header) {
-        Long madeAt = options.base() != null ? options.base() : options.ruleOptions().firstSeenAt();
+        Long madeAt =
+                options.base() != null ? options.base() : options.ruleOptions().firstSeenAt();
         if (madeAt == null || madeAt >= firstVersion()) {
             return;
         }

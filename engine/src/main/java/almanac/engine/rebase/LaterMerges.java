@@ -1,5 +1,8 @@
 package almanac.engine.rebase;
 
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
 import almanac.engine.history.MergeStamps;
 import almanac.engine.history.ObjectWriter;
@@ -193,10 +196,25 @@ final class LaterMerges {
         return node.compute(() -> {
             List<byte @Nullable []> taken = new ArrayList<>();
             for (int index = 0; index < built.size(); index++) {
-                taken.add(met.meetUndone(keys.list().get(index), stamped.get(index), rows.apply(index)));
+                MergeMeetings.Rows ofKey = rows.apply(index);
+                met.carriedOn(stamped.get(index), ofKey).forEach(this::requireAddedSince);
+                taken.add(met.meetUndone(keys.list().get(index), stamped.get(index), ofKey));
             }
             return taken;
         });
+    }
+
+    /** A cell that a merge carried on in an older column may be from the very upload that is taken back. */
+    private void requireAddedSince(long column) {
+        long base = was.rebased().terms().base();
+        if (table.lineage()
+                .columns()
+                .namesSince(base, table.columns())
+                .getFirst()
+                .containsKey(column)) {
+            String name = requireNonNull(table.columns().names().get(column));
+            throw UnfitMerges.refusal(table, base, "came without the column " + Problem.quote(name));
+        }
     }
 
     private IntFunction<MergeMeetings.Rows> rowsOf(

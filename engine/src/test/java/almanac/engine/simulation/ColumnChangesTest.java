@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.core.Caller;
 import almanac.engine.core.ColumnRule;
@@ -21,6 +22,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uploads, edits, rules, restores and undos across renamed and added columns. {@link ColumnHistoriesTest} mixes these at random. */
 class ColumnChangesTest {
@@ -158,6 +161,55 @@ class ColumnChangesTest {
             commit(scene, merge);
             assertThat(rows(scene)).containsExactly(Map.of("id", "k", "b", "1", "a", "text"));
             assertThat(rules(scene)).isEqualTo(Map.of("b", NUMBER));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void undoLeavesNoCellOfItsFileInAColumnThatALaterMergeLacked(boolean mergesDuringTheUndo) {
+        play(scene -> {
+            scene.replace("", "id,a", "j,1", "k,1");
+            long harmless = openWith(scene, "mode=merge", "id,a", "j,merged");
+            long merge = openWith(scene, "mode=merge", "id,a", "k,merged");
+            change(scene, new ColumnChange(List.of("b"), List.of(), List.of()));
+            scene.replace("", "id,a,b", "j,1,good", "k,1,good");
+            UploadResult bad = scene.replace("", "id,a,b", "j,1,good", "k,1,bad");
+            commit(scene, harmless);
+            if (!mergesDuringTheUndo) {
+                commit(scene, merge);
+            }
+
+            // Its first write opens it, and its second commits it.
+            int[] writes = {0};
+            Network.Hold hold = scene.network.holdRequests(
+                    message -> mergesDuringTheUndo && message.what().startsWith("Write") && ++writes[0] == 2);
+            Caller caller = caller(scene);
+            CompletableFuture<UploadResult> undo =
+                    scene.front.serve(engine -> engine.builder().uploads().undo(TABLE, caller, bad.upload()));
+            if (mergesDuringTheUndo) {
+                scene.cluster.within(1000, "the undo is built", () -> writes[0] >= 2);
+                commit(scene, merge);
+            }
+            hold.release();
+
+            assertThatThrownBy(() -> scene.outside.await(undo)).hasMessageContaining("came without the column 'b'");
+        });
+    }
+
+    @Test
+    void undoTakesInAMergeThatLackedAColumnInWhichItsFileChangedNothing() {
+        play(scene -> {
+            scene.replace("", "id,a", "j,1", "k,1");
+            long merge = openWith(scene, "mode=merge", "id,a", "j,merged");
+            change(scene, new ColumnChange(List.of("b"), List.of(), List.of()));
+            scene.replace("", "id,a,b", "j,1,good", "k,1,good");
+            UploadResult bad = scene.replace("", "id,a,b", "j,1,good", "k,1,bad");
+            commit(scene, merge);
+
+            scene.undo(bad);
+            assertThat(rows(scene))
+                    .containsExactlyInAnyOrder(
+                            Map.of("id", "j", "a", "merged", "b", "good"), Map.of("id", "k", "a", "1", "b", "good"));
         });
     }
 

@@ -304,7 +304,16 @@ class ColumnHistoriesTest {
             boolean mergesFit = laterMerges.stream()
                     .allMatch(merge -> names.keySet().equals(table.names.keySet())
                             && own.stream().filter(names::containsKey).allMatch(merge.shown()::contains));
-            if (!mergesFit || !names.keySet().containsAll(laterPatches)) {
+            // A cell that the last merge came without may be the undone file's.
+            HiddenColumns right = next.copy();
+            laterMerges.forEach(merge -> right.merge(merge.row()));
+            boolean keepsNoCell = laterMerges.isEmpty()
+                    || names.keySet().stream()
+                            .filter(id -> atBase.containsKey(id)
+                                    && !laterMerges.getLast().row().containsKey(id))
+                            .allMatch(
+                                    id -> right.merged.getOrDefault(id, "").equals(table.merged.getOrDefault(id, "")));
+            if (!mergesFit || !keepsNoCell || !names.keySet().containsAll(laterPatches)) {
                 assertRefused(ErrorCode.CONFLICT, () -> scene.undo(last));
                 count("undo refused", true);
                 return;

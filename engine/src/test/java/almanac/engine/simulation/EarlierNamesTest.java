@@ -29,8 +29,7 @@ class EarlierNamesTest {
             change(scene, SWAP);
 
             assertAmbiguous(() -> scene.replace(OF_FIRST + query, "id,a,b", "k,1,3"), "a", "b");
-            assertAmbiguous(
-                    () -> new ScriptedTable(scene).inOneRequest(OF_FIRST + query, "id,a,b", "k,1,3"), "a", "b");
+            assertAmbiguous(() -> new ScriptedTable(scene).inOneRequest(OF_FIRST + query, "id,a,b", "k,1,3"), "a", "b");
             assertThat(lines(scene)).containsExactly("id,b,a", "k,1,2");
         });
     }
@@ -68,7 +67,9 @@ class EarlierNamesTest {
     @ValueSource(booleans = {false, true})
     void fileThatMayChangeColumnsDoesNotTakeBackALaterRenameOrRemoval(boolean renames) {
         play(scene -> {
-            change(scene, renames ? renaming(new Rename("b", "c")) : new ColumnChange(List.of(), List.of("b"), List.of()));
+            change(
+                    scene,
+                    renames ? renaming(new Rename("b", "c")) : new ColumnChange(List.of(), List.of("b"), List.of()));
 
             assertAmbiguous(() -> scene.replace(OF_FIRST + CHANGING, "id,a,b", "k,1,3"), "b");
         });

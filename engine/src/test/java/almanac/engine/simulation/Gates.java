@@ -21,8 +21,7 @@ record Gates(EditPolicy policy) {
         return file.parts().stream()
                 .flatMap(part -> part.rows().stream())
                 .anyMatch(row -> !Csv.isRemoval(row)
-                        && names.keySet().stream()
-                                .anyMatch(name -> refuse(Map.of(names.get(name), row.get(name)))));
+                        && names.keySet().stream().anyMatch(name -> refuse(Map.of(names.get(name), row.get(name)))));
     }
 
     boolean refuseRemovals(Model previous, Model next) {

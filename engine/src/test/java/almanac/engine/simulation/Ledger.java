@@ -347,6 +347,12 @@ final class Ledger {
             verdict.must().add(ErrorCode.CONFLICT);
             return verdict;
         }
+        if (merges > 0
+                && ask.isUndo()
+                && meanwhile.hasMergeWithoutAnyOf(stepOf(base).ids())) {
+            // It is refused if that merge has carried on a cell of the undone file, which ColumnHistoriesTest judges.
+            verdict.may().add(ErrorCode.CONFLICT);
+        }
         MergeMeeting.Terms terms = new MergeMeeting.Terms(base, lapsedThrough, ask.overwritesMerges(opening));
         Merges atBase = ask.isReplace()
                 ? mergesAt.get(Math.min(lastStepOf(base), step))

@@ -42,6 +42,18 @@ record Meanwhile(List<Ledger.Step> steps) {
         return uploads().filter(upload -> upload.isMerge).count();
     }
 
+    /** Whether a merge saved a row without a column that the table had before it came. */
+    boolean hasMergeWithoutAnyOf(ColumnIds before) {
+        return uploads().filter(upload -> upload.isMerge).anyMatch(merge -> {
+            List<String> wanted = before.namesIn(merge.ids).values().stream()
+                    .filter(merge.incoming.columns()::contains)
+                    .toList();
+            return merge.merging.saved().byKey().values().stream()
+                    .anyMatch(
+                            row -> row.cells() != null && !row.cells().keySet().containsAll(wanted));
+        });
+    }
+
     /** A file with the merges put into it, in their order. */
     Model into(Model incoming, ColumnIds columns) {
         Map<String, Map<String, String>> file = new TreeMap<>(incoming.file());
