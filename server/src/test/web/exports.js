@@ -148,6 +148,18 @@ export function returnedExports() {
     });
   }
 
+  it("takes no other column's cell for one that was changed back, after two have swapped names", async () => {
+    await openTable();
+    await cluster.call("POST", `${table}/columns`, { rename: { team: "tier", tier: "team" } });
+    await dropChanged(HOSTS.replace("gold", "other"));
+    await commit().click();
+    await see("Saved the changes as version 3");
+    await dropChanged(HOSTS.replace("bronze", "tin"));
+    await commit().click();
+    await see("Saved the changes as version 4");
+    assert.deepEqual(await storedRows(), ["web-1,core,other", "web-2,core,silver", "web-3,search,tin"]);
+  });
+
   it("offers no Cancel while it changes rows back, which nothing can stop", async () => {
     await openTable();
     await dropChanged(HOSTS.replace("gold", "typo"));

@@ -72,6 +72,21 @@ async function allRowsAt(table, version, wanted, cancelled) {
 }
 
 /**
+ * Whether rows of other versions can be compared with the table's by name. A renamed column keeps its place, so a swap shows in the order.
+ * @param {(Row | null | undefined)[]} rows
+ * @param {Preview} preview
+ */
+function havePresentNames(rows, { columns }) {
+  // An object lists names such as 2024 first.
+  const present = Object.keys(Object.fromEntries(columns.map((name) => [name, ""])));
+  return rows.every((row) => {
+    const own = Object.keys(row ?? {});
+    const shared = present.filter((name) => row && Object.hasOwn(row, name));
+    return own.every((name, at) => name === shared[at]);
+  });
+}
+
+/**
  * The cluster compares the file with its export. This leaves out what the table has already, such as an earlier round.
  * @param {Table} table
  * @param {Preview} preview
@@ -81,6 +96,8 @@ async function allRowsAt(table, version, wanted, cancelled) {
 export async function againstTable(table, preview, cancelled) {
   if (preview.version <= preview.base) return preview;
   const inFile = await changedByBoth(table, preview, cancelled);
+  const sent = inFile.map(({ after }) => after);
+  if (!havePresentNames(sent, preview)) return preview;
   const present = await allRowsAt(table, preview.version, inFile, cancelled);
   const inTable = inFile
     .map((change, at) => {
@@ -179,6 +196,7 @@ export async function changedBack(table, preview, cancelled) {
     const spans = await Promise.all(
       rounds.map((at) => Promise.all([at - 1, at].map((end) => table.rowsAt(end, keys)))),
     );
+    if (!havePresentNames([...exported, ...spans.flat(2)], preview)) return null;
     for (const [at, row] of some.entries()) {
       const found = spans.flatMap(([was, became]) => takenBack(row, exported[at], was[at], became[at]) ?? []);
       if (found.length > 0) changes.push(found.reduce(together));
