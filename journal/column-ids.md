@@ -53,7 +53,16 @@ One node of each role ran on six cores that other work kept busy. Each request w
 | 1M | 47 ms (101) | 45 ms (89) | 42 ms (112) | 56 ms (95) |
 | 100M | 45 ms (94) | 48 ms (93) | 36 ms (88) | 59 ms (101) |
 
-The serving node's folder had 1,747,044 KiB before and after. No table of 300M rows was timed.
+The serving node's folder had 1,747,044 KiB before and after.
+
+Another model later timed 300M rows of the main job's shape, with `experiments/columns/times.py`. One node had every role and the only copy, which lay in memory. It shared two cores with the script, on a machine whose load was about 150.
+
+| Rows | Add | Rename | Remove | Undo of the removal |
+|---|---|---|---|---|
+| 1,000 | 14 ms (18) | 13 ms (19) | 11 ms (18) | 15 ms (26) |
+| 300M | 14 ms (50) | 15 ms (23) | 16 ms (24) | 18 ms (26) |
+
+The copies' folder kept its size to the KiB, and the 168 commits added 2.3 MiB to the node's other files. The tables had no edits.
 
 In a table whose columns never changed, a lookup tests one more flag for each key. `bench lookups --rows 3M --styles batch` gave 1.48M and 1.50M keys a second for a core before the change, and 1.33M and 1.39M after it.
 A compiler shared the cores during these runs, so they don't settle whether that costs anything.

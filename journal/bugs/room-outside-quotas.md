@@ -50,4 +50,4 @@ A tenant that uses new names for good must in the end reuse some, or have `table
 
 ## Test
 
-In `HardQuotasTest`, one for each kind but rewritten files, which `BaseTest` sorts, and `nightlyFilesThatFillTheQuotaGoOn` as a guard. `trailOfMergesCountsUntilTheNextFile` is an expected failure.
+In `HardQuotasTest`, one for each kind but rewritten files, which `BaseTest` sorts, and `nightlyFilesThatFillTheQuotaGoOn` as a guard. `trailOfMergesCountsUntilTheNextFile`, `filesThatMergesHaveWrittenAnewAreRefusedOrCounted` and `listsOfDryRunsAreRefusedOrCounted` are expected failures.

@@ -276,6 +276,51 @@ class HardQuotasTest {
     }
 
     @Test
+    @KnownBug("room-outside-quotas")
+    void filesThatMergesHaveWrittenAnewAreRefusedOrCounted() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", Scene.file(40, "0"));
+            long quota = 2 * usage(scene).bytes();
+            limit(scene, Limit.STORAGE_BYTES, quota);
+
+            for (int merge = 1; merge < 20; merge++) {
+                scene.outside.awaitDone(
+                        scene.start(scene.upload(TABLE, "mode=merge", Scene.file(40, Integer.toString(merge % 10)))),
+                        10_000);
+            }
+
+            assertThat(storedBytes(scene, "base/")).isLessThan(usage(scene).bytes() + 4 * quota);
+        });
+    }
+
+    @Test
+    @KnownBug("room-outside-quotas")
+    void listsOfDryRunsAreRefusedOrCounted() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", Scene.file(40, "0"));
+            scene.replace("", Scene.file(40, "1"));
+            long quota = 2 * usage(scene).bytes();
+            limit(scene, Limit.STORAGE_BYTES, quota);
+            long before = storedBytes(scene, "run/");
+
+            for (int run = 1; run < 20; run++) {
+                scene.outside.awaitDone(
+                        scene.start(scene.upload(TABLE, "mode=edits&base=1&dry_run=true", Scene.file(40, "1"))),
+                        10_000);
+            }
+            scene.outside.sleep(60_000);
+
+            assertThat(storedBytes(scene, "run/") - before).isLessThan(usage(scene).bytes() + 4 * quota);
+        });
+    }
+
+    private static long storedBytes(Scene scene, String prefix) {
+        return scene.cluster.objects.names(prefix).stream()
+                .mapToLong(name -> scene.cluster.objects.saved(name).length)
+                .sum();
+    }
+
+    @Test
     void mergesThatChangeNoSizeLeaveRoomForNightlyFiles() {
         Scene.small(scene -> {
             for (int name = 0; name < 2; name++) {

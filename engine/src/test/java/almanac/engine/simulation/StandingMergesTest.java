@@ -20,6 +20,7 @@ import almanac.format.cells.ColumnChange;
 import almanac.format.cells.Row;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.Table;
+import almanac.reference.KnownBug;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.util.ArrayList;
@@ -423,6 +424,23 @@ class StandingMergesTest {
             assertThat(story.rows()).containsExactly("a,mine");
             scene.send(scene.edit(TABLE, Edit.Op.CLEAR, "a"));
             assertThat(story.rows()).containsExactly("a,3");
+        });
+    }
+
+    @Test
+    @KnownBug("merges-wait-for-an-overtaken-one")
+    void mergeOfAnotherKeyGoesOnWhileAnOvertakenOneIsBuiltAgain() {
+        play(Form.PACKED, story -> {
+            Scene scene = story.scene;
+            story.replace("", "a,1");
+            Scene.OpenUpload slow = scene.open(MERGE, "id,v", "a,2");
+
+            FeedsTest.finishAround(scene, slow, () -> story.merge("a,3"), () -> {
+                CompletableFuture<Long> other = scene.start(scene.upload(TABLE, MERGE, "id,v", "b,1"));
+                assertThat(scene.outside.awaitDone(other, 1000))
+                        .as("the other merge has ended")
+                        .isTrue();
+            });
         });
     }
 

@@ -5,6 +5,7 @@ import static almanac.readers.parse.Uploads.refusal;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import almanac.engine.core.AlmanacException;
@@ -518,6 +519,15 @@ class CsvLayoutsTest {
     void titleJustAboveTheHeaderOfAListOfWordsIsNotItsColumn() {
         assertThat(read("Staff\nname\nalice\nbob\n".getBytes(UTF_8), "", 1000).rows())
                 .hasSize(2);
+    }
+
+    /** It is also a list of codes without a header. */
+    @Test
+    @KnownBug("header-that-looks-like-a-row")
+    void nameAboveCodesOfItsOwnShapeIsTheirHeader() {
+        byte[] file = "EAN13\nABC21\nABD22\nXYZ23\n".getBytes(UTF_8);
+
+        assertThatNoException().isThrownBy(() -> read(file, "", 1000));
     }
 
     static Stream<Arguments> titledTops() {
