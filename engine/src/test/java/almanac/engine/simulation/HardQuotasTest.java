@@ -310,7 +310,8 @@ class HardQuotasTest {
             }
             scene.outside.sleep(60_000);
 
-            assertThat(storedBytes(scene, "run/") - before).isLessThan(usage(scene).bytes() + 4 * quota);
+            assertThat(storedBytes(scene, "run/") - before)
+                    .isLessThan(usage(scene).bytes() + 4 * quota);
         });
     }
 
