@@ -10,6 +10,7 @@ import java.util.Optional;
 /**
  * Rolls the cluster forward into the next release, back, and forward again, and finishes. An upload in parts is open throughout, and gets
  * a part after each step. A backup of this release follows until the level rises, and one of the next release from then on.
+ * If the next release has no new level, finishing changes nothing at any time, and the first backup goes on.
  */
 final class Upgrade {
     private static final int WRITING_MILLIS = 8000;
@@ -36,9 +37,8 @@ final class Upgrade {
         Path older = local.install(newer);
         try (SteadyClient steady = scene.workload().startSteadyClient()) {
             writeFor("before", steady);
-            if (local.begin("cluster", "upgrade", "--finish").succeeds()) {
-                throw new BrokenClusterException("The upgrade was finished before it began");
-            }
+            boolean hasNewLevel = !local.begin("cluster", "upgrade", "--finish").succeeds();
+            requireLevel(level);
             for (Path release : List.of(newer, older, newer)) {
                 local.install(release);
                 step("cluster", "upgrade");
@@ -49,12 +49,14 @@ final class Upgrade {
                 throw backup.broken("ended before the level rose");
             }
             step("cluster", "upgrade", "--finish");
-            if (backup.succeeds()) {
-                throw backup.broken("didn't object to the new level");
+            if (hasNewLevel) {
+                if (backup.succeeds()) {
+                    throw backup.broken("didn't object to the new level");
+                }
+                backup = follow();
             }
-            backup = follow();
             writeFor("finish", steady);
-            requireLevel(level + 1);
+            requireLevel(hasNewLevel ? level + 1 : level);
             steady.commit();
             if (!steady.failures().isEmpty()) {
                 throw new BrokenClusterException("The steady client met " + steady.failures());
