@@ -1,0 +1,53 @@
+// Usage, from server/: node --input-type=module - URL TOKEN FOLDER < page.mjs. Saves pictures of reviews, columns and usage.
+import { chromium } from "playwright-core";
+const [url, token, folder] = process.argv.slice(2);
+const tenant = `t${Date.now() % 1e6}`;
+const table = `/v1/tenants/${tenant}/tables/hosts`;
+const call = async (method, path, body) => (await fetch(url + path, { method, body, headers: { authorization: `Bearer ${token}` } })).text();
+const file = (header, n, team) => `${header}\n${Array.from({ length: n }, (_, i) => `web-${i},${team(i)},gold\n`).join("")}`;
+await call("PUT", `/v1/tenants/${tenant}`, "{}");
+await call("POST", `${table}/replace`, file("host,team,tier", 300, () => "core"));
+await call("PATCH", `${table}/rows/web-2`, '{"team":"mine"}');
+await call("POST", `${table}/replace?review=true`, file("host,team,tier", 303, (i) => (i < 4 ? "search" : "core")));
+const args = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"];
+const browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args });
+const page = await browser.newPage({ viewport: { width: 1100, height: 700 } });
+page.setDefaultTimeout(90_000);
+page.on("pageerror", (error) => console.log("script error", error.message));
+const shot = async (name) => { await page.waitForTimeout(1500); await page.screenshot({ path: `${folder}/${name}.png`, fullPage: true }); };
+const press = (name) => page.getByRole("button", { name, exact: true }).click();
+const tab = (name) => page.getByRole("link", { name, exact: true }).click();
+try {
+  await page.goto(`${url}/#/tenants/${tenant}/hosts`);
+  await page.getByLabel("Token").fill(token);
+  await page.keyboard.press("Enter");
+  await page.getByRole("gridcell").first().waitFor();
+  await shot("1-rows");
+  await tab("Settings");
+  await press("Rename team");
+  await page.getByLabel("New name").fill("tier");
+  await press("Rename it");
+  await shot("2-rename-refused");
+  await page.getByLabel("New name").fill("owner");
+  await press("Rename it");
+  await tab("Upload");
+  await page.getByLabel("Look up a key").fill("web-1");
+  await page.keyboard.press("Enter");
+  await shot("3-review");
+  await press("Approve");
+  await press("Make it live");
+  await tab("Settings");
+  await press("Remove tier");
+  await press("Remove it");
+  await shot("4-settings");
+  await tab("History");
+  await shot("5-history");
+  console.log((await call("GET", `${table}/export`)).split("\n").filter((line) => /^(host|web-[123]),/.test(line)));
+  await page.goto(`${url}/#/usage`);
+  await page.getByLabel("Show").selectOption("table");
+  await shot("6-usage");
+} catch (error) {
+  console.log(error);
+  await shot("failed");
+}
+await browser.close();
