@@ -90,7 +90,7 @@ def upload(m, v, o, acked, news):
             ck('MS4 overwritten_merged_rows', least <= r.get('overwritten_merged_rows', 0) <= against[True] + against[None] or not m.shape.merge_hours and news[-1][1] != 'replace', *where, r, least, against)
             ck('V3 MS2 a repeat is the last file', not r.get('repeat') or not any(differs(*p, ids) for p in set(zip(old.file, new.file))), *where, r)
         if m.shape.max_changed and not r.get('created') and not o.get('review') and not o.get('allow_large_change'):
-            share = m.changed_share(o, b); ck('RV7 MS5 max_changed_percent holds', share[0] <= m.shape.max_changed, *where, share, r)
+            share = m.changed_share(o, b, v); ck('RV7 MS5 max_changed_percent holds', share[0] <= m.shape.max_changed, *where, share, r)
     else: m.go_back(v, o['of'] - 1 if kind == 'undo' else o['to'], since, kind == 'undo')
     if kind != 'merge': news.append((v, kind, r.get('repeat')))
     if kind in ('merge', 'replace'): ck('U5 B3 no edit overwritten', not r['overwritten_edits'] and (m.shape.columns or not r.get('settled_edits')), *where, r)
@@ -105,7 +105,7 @@ def refusal(m, o, lo, hi, news, between, expired, ops):
         could = lambda k: {r for v in range(lo, hi + 1) for r in [*m.rows(k, v), *between.get((k, v), ())]}
         if why == 'row_not_found': return any(e[0] == 'patch' and (None in could(e[1]) or any(x[1] == e[1] and x[0] in ('delete', 'clear') for x in o['eds'])) for e in o['eds'])
         return why == 'row_changed' and 'expect' in o and any(not fits(o['expect'], r, m.at(v).columns) or ANY in dict(r or ()).values() for r in could(o['eds'][0][1]) for v in range(lo, hi + 1))
-    if why == 'too_many_changed': return not o.get('allow_large_change') and not o.get('review') and m.shape.max_changed and any(m.changed_share(o, v)[1] > m.shape.max_changed for v in [lo, *(x for x in m.versions if lo < x <= hi)])
+    if why == 'too_many_changed': return not o.get('allow_large_change') and not o.get('review') and m.shape.max_changed and any(m.changed_share(o, v, hi)[1] > m.shape.max_changed for v in [lo, *(x for x in m.versions if lo < x <= hi)])
     if why == 'version_expired': return o['kind'] in ('undo', 'restore', 'undo_columns') and expired(o.get('to') or o['of'] - 1, o['t1'])
     overtaken = any(o.get('of', lo0) < x[0] <= hi and (o['kind'] != 'merge' or x[1] != 'replace') for x in news)
     if why == 'conflict': return o['kind'] == 'purge' or overtaken or o['kind'] in ('restore', 'undo') and (m.shape.columns and columns_moved or o['kind'] == 'restore' and any(lo < x <= hi for x in m.versions))

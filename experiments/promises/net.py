@@ -64,6 +64,7 @@ class Cluster:
     def r(s, n, m, p, b=None, key=None, h=None, t=10, tok=None):
         "One request. The status is 0 if there was no reply."
         cs = s.loc.__dict__.setdefault('c', {}); H = {'Authorization': 'Bearer ' + (tok or s.tok), **(h or {})}
+        if isinstance(b, bytes) and b[:2] == b'\x1f\x8b': H['Content-Encoding'] = 'gzip'
         if key: H['Idempotency-Key'] = key
         if isinstance(b, (dict, list)): b = json.dumps(b).encode()
         c, at = cs.pop(n, (None, 0))

@@ -9,8 +9,8 @@ from wire import *
 ap = argparse.ArgumentParser(description=__doc__)
 ap.add_argument('checkout'); ap.add_argument('port', type=int); ap.add_argument('folder'); ap.add_argument('--seed', type=int, default=1); ap.add_argument('--secs', type=int, default=720)
 ap.add_argument('--set', action='append', default=[], help='a setting of the cluster'); ap.add_argument('--kinds', default=','.join(faults.KINDS), help='the faults, or none')
-ap.add_argument('--without', default='', help='parts to leave out: stories, java, tools')
-A = ap.parse_args(); PARTS = [__import__(m) for m in ('stories', 'java', 'tools') if m not in A.without.split(',')]
+ap.add_argument('--without', default='', help='parts to leave out: stories, bulk, java, tools')
+A = ap.parse_args(); PARTS = [__import__(m) for m in ('stories', 'bulk', 'java', 'tools') if m not in A.without.split(',')]
 ROLES = [f'pointer,store@{z}' for z in 'abc'] + [f'commit,build@{z}' for z in 'ab'] + [f'serve@{z}' for z in ('a', 'b', 'c', 'far', 'far')]
 SETTINGS = ['remote_zones=far', 'default_shards=4', 'default_copies=2', f'token_lease_seconds={faults.LEASE}', 'stop_notice_seconds=2', 'delete_mib_per_second=0', 'archive_classes_seconds=0', 'history_seconds=120', 'undo_seconds=600']
 C = W.C = Cluster(os.path.abspath(A.checkout) + '/bin/almanac', os.path.abspath(A.folder), ROLES, {x.split('=')[0]: x for x in SETTINGS + A.set}.values(), A.port)
