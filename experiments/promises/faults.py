@@ -66,7 +66,7 @@ class Faults:
                 what.append(('outage', lost, None)); time.sleep(R.choice((0, 1, 3))); k = R.choice(('kill', 'kill', 'reboot')); n = R.choice(s.serving)
             if k == 'old': k, n = ('old', R.choice(sorted(s.old))) if s.old else ('kill', n)
             if k == 'longcut': n = R.choice(s.serving); hold = LEASE + 8
-            if k in ('zonecut', 'clientcut', 'surge'): hold = max(hold, {'zonecut': R.choice((9, LEASE + 6)), 'clientcut': 16, 'surge': 7}[k]); n = None
+            if k in ('zonecut', 'clientcut', 'surge'): hold = max(hold, {'zonecut': R.choice((9, LEASE + 6)), 'clientcut': 24, 'surge': 7}[k]); n = None
             if k == 'killall':
                 if busy: s.deck.insert(0, k); continue
                 busy |= set(s.N); n = None

@@ -39,12 +39,12 @@ Main = types.SimpleNamespace(probe=None, token=None)
 def keep_running():
     "Starts the enricher, and kills it after a while, or in a cut."
     Main.token = Main.token or Story().ok('POST', '/v1/tokens', {'access': 'read'})['token']; in_cut = CLIENT_CUT.value; known = Main.probe and Main.probe.answered
-    p = Probe('main', Main.token, ch((64 << 20, 64 << 20, 3 << 20))); p.answered = False; rec('start', n=p.name, t=now() - 9); p.ask('keep', 'u', 0); p.ask('keep', 'v', 0); Main.probe = p; start = now(); end = start + random.uniform(40, 120)
+    p = Probe('main', Main.token, ch((64 << 20, 64 << 20, 3 << 20))); p.answered = False; rec('start', n=p.name, t=now() - 9); p.ask('keep', 'u', 0); p.ask('keep', 'v', 0); Main.probe = p; start = now(); end = start + random.uniform(60, 240)
     if in_cut and known:
         r = p.get('v/s2', 'k1')
         if CLIENT_CUT.value == in_cut: fact('LT6 a new process answers in an outage', r.get('local') and r['stale'], r)
-    again = rnd() < .7
-    while now() < end and not STOP.value and not (again and CLIENT_CUT.value > start and now() > CLIENT_CUT.value + 7):
+    again = rnd() < .85
+    while now() < end and not STOP.value and not (again and CLIENT_CUT.value > start and now() > CLIENT_CUT.value + 8):
         time.sleep(1)
         if not p.answered and now() > start + 12 and p.get('v/s2', 'k1').get('local'): time.sleep(10); p.answered = True
     p.kill()

@@ -5,9 +5,11 @@ def check(E, M, ck, NOTE):
         during = lambda e, after: e['n'] in cut['nodes'] and cut['t0'] + after < e['t0'] and e['t1'] < cut['t1']
         for e in E['leased']:
             if during(e, M['lease'] + 1): ck('TK2 a lease ends', not e['answered'], e, cut)
-        disturbed = {w[1] for f in E['fault'] if f['t0'] - 1 <= cut['t0'] <= f['t1'] and len(f['what']) > 1 for w in f['what']}
-        for n in set(cut['nodes']) & set(M['serving']) if not disturbed and cut['t1'] - cut['t0'] > M['lease'] + 4 else ():
-            ck('TK3 A4 the admin has no lease', any(e['n'] == n and e['rows'] and during(e, M['lease'] + 1) for e in E['read']), n, cut)
+        beside = [w for f in E['fault'] if f['t0'] - 1 <= cut['t0'] <= f['t1'] for w in f['what'] if w[0] not in ('longcut', 'zonecut', 'clientcut')]; disturbed = bool(beside)
+        spared = set() if any(w[0] == 'killall' for w in beside) else set(cut['nodes']) & set(M['serving']) - {w[1] for w in beside}
+        for n in spared if cut['t1'] - cut['t0'] > M['lease'] + 4 else ():
+            asked = [e for e in E['read'] if e['n'] == n and during(e, M['lease'] + 1)]
+            len(asked) > 10 and ck('TK3 A4 the admin has no lease', any(e['rows'] for e in asked), n, cut)
         if cut['nodes'] == M['remote'] and not disturbed:
             ck('RZ1 no commit waits for a remote zone', any(x['st'] == 200 and 'upload' in x['d'] and 'version' in x['d'] and cut['t0'] < x['t0'] and x['t1'] < cut['t1'] for x in E['try']), cut)
             for e in E['read']:

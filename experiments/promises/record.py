@@ -27,7 +27,7 @@ def clients(name, loops, makes=(), last=None):
     last and last(); os._exit(0)
 def uploads(ts):
     return [x for t in ts for x in [(TABLES[t].file_pause, writers.uploader, t)] + [(2 * TABLES[t].merge_pause, writers.merger, t)] * 2
-            + [(3 * TABLES[t].file_pause, writers.change_columns, t)] * TABLES[t].columns + [(30, writers.replace, t)] * (t == 't/tiny')]
+            + [(50 if t == 't/wide' else 3 * TABLES[t].file_pause, writers.change_columns, t)] * TABLES[t].columns + [(30, writers.replace, t)] * (t == 't/tiny')]
 def rest_of_feed():
     while not os.path.exists(C.dir + '/quiet') and not late(): [readers.feed(t) for t in TS]; time.sleep(.5)
     for t in TS:

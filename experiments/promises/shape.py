@@ -2,8 +2,8 @@
 import base64, collections, random
 Shape = collections.namedtuple('Shape', 'size width file_pause merge_pause edit_pause columns purged merge_hours max_changed', defaults=(False, False, 12, None))
 TABLES = {
-    't/wide': Shape(120000, 300, 4, 2.5, .15, columns=True),             # over 32 MiB, so in shards
-    't/long': Shape(500000, 14, 8, 4, .2),
+    't/wide': Shape(120000, 300, 1, 2.5, .15, columns=True),             # over 32 MiB, so in shards
+    't/long': Shape(500000, 14, 2, 4, .2),
     't/mid': Shape(20000, 120, 2.5, 1.2, .15, columns=True, max_changed=20),
     't/tiny': Shape(400, 10, 1.5, .7, .15, columns=True, max_changed=30),
     'u/zero': Shape(4000, 80, 2.5, 1, .3, merge_hours=0),
