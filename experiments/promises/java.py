@@ -68,6 +68,10 @@ def local_story(s):
             if 'version' in w and 'rows' in r: s.holds('C3 C5 LT2 a client reads its own writes', r['version'] >= w['version'] and r['rows'][0]['v'] == str(i), w, r)
             elif 'version' not in w: s.holds('C6 an open write is not called refused', w['error']['kind'] == 'OutcomeUnknownException', w); break
         r = p.get(s.name + 'none', 'a'); s.holds('LT4 R7 a missing table', code(r) in ('table_not_found', 'unavailable', 'no_reply', 'too_many_requests'), r)
+        if rnd() < .5:
+            p.kill(); damaged = ch(p.holds(b) or [None])
+            if damaged: raw = open(damaged, 'rb').read(); open(damaged, 'wb').write(raw.replace(b.encode(), b'BAD!' + b[4:].encode()))
+            p = Probe(s.tenant, made['token']); s.until('LT10 a damaged file is fetched again', 200, lambda: s.holds('LT10 a damaged file is fetched again', 'BAD!' not in str(r := p.get(s.name, 'b')), r) or p.ask('keep', s.tenant, 5) == {} and b in str(r) and p.holds(a))
         def gone(id, marker, t, key):
             t0 = now(); s.until(id, 150, lambda: not p.holds(marker) and marker not in str(p.get(t, key))); rec('erased', id=id, t0=t0, t1=now())
         s.ok('DELETE', '/rows/a'); away = rnd() < .4
@@ -78,6 +82,12 @@ def local_story(s):
         s.ok('DELETE', f'{s.home}/tokens/{made["id"]}', key=None) if rnd() < .6 else s.ok('DELETE', s.home, h={'Almanac-Confirm': s.tenant}); gone('LT7 a revoked token loses its rows', b, s.name, 'b')
     finally: p.kill()
 
+def brief_token(s):
+    s.replace({'a': 1}); p = Probe(s.tenant, s.token('read', expires_in=30)['token']); end = now() + 30
+    try:
+        p.ask('keep', s.tenant, 15); time.sleep(max(0, end - now())); r = p.get(s.name, 'a'); s.holds('LT8 no local answer past the token', not r.get('local'), r)
+    finally: p.kill()
+
 def plan():
     sh(os.environ['JAVA_HOME'] + '/bin/javac', '-J-XX:TieredStopAtLevel=1', '-proc:none', '-d', W.C.dir + '/classes', '-cp', classpath(), os.path.dirname(os.path.abspath(__file__)) + '/Probe.java')
-    return [('java', [(0, stories.quietly, keep_running), (2, spin), (10, stories.tell, local_story)] + [(.1, read, m) for m in (0, 0, 0, 1)])]
+    return [('java', [(0, stories.quietly, keep_running), (2, spin), (5, lambda: stories.tell(ch((local_story,) * 3 + (brief_token,))))] + [(.1, read, m) for m in (0, 0, 0, 1)])]

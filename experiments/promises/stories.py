@@ -164,7 +164,18 @@ def keys_and_text(s):
 def deadlines(s):
     s.replace(MANY); key = f'd{nid()}'; st, d, _ = W.C.r(pick(), 'POST', s.T + '/lookup', {'keys': ['r1'], 'min_version': 99}, h={'Almanac-Timeout-Ms': '50'}); s.holds('OV1 R3 a deadline', st in (0, 429, 503), st, d)
 
-STORIES = [a_week_of_prices, senders, merges_and_hours, confirmations, reviews, reviews, columns, columns, guards, many_edits, rights, expiry, erasure, keys_and_text, deadlines]
+def edits_under_merges(s):
+    s.replace({'p': 1}); s.patch('p', v='2'); s.merge({'p': 1}); s.counts('MS9 edits stay as they are', s.replace({'p': 2}), kept_merged_rows=1)
+    s.counts('MS9 edits stay as they are', s.replace({'p': 3}), clashes=0, settled_edits=0); s.counts('MS9 edits stay as they are', s.replace({'p': 3}, 'overwrite_merges=true'), clashes=1); s.shows('MS9 edits stay as they are', p='2')
+    tok = s.token('read')['token']; s.holds('US2 a tenant sees only itself', {u['tenant'] for u in s.ok('GET', '/v1/usage?by=table', tok=tok)['usage']} <= {s.tenant})
+    s.holds('R17 U43 listings', [c['action'] for c in s.ok('GET', '/history')['commits']] == ['replace'] * 3 + ['merge', 'edit', 'replace'] and len(s.ok('GET', '/uploads')['uploads']) == 5)
+
+def pages(s):
+    s.replace(MANY); d = s.ok('GET', '/rows?limit=30'); rows = d['rows']; s.replace({f'n{i}': 0 for i in range(200)}); s.patch('n1', v='1')
+    while d['next_cursor']: d = s.ok('GET', '/rows?limit=70&cursor=' + d['next_cursor']); rows += d['rows']
+    s.holds('R14 R15 pages are of one version', sorted((r['k'], r['v']) for r in rows) == sorted((k, str(v)) for k, v in MANY.items()))
+
+STORIES = [edits_under_merges, pages, a_week_of_prices, senders, merges_and_hours, confirmations, reviews, reviews, columns, columns, guards, many_edits, rights, expiry, erasure, keys_and_text, deadlines]
 DECK = []
 def tell(story=None):
     if not story and not DECK: DECK.extend(random.sample(STORIES, len(STORIES)))
