@@ -9,6 +9,7 @@ from wire import *
 ap = argparse.ArgumentParser(description=__doc__)
 ap.add_argument('checkout'); ap.add_argument('port', type=int); ap.add_argument('folder'); ap.add_argument('--seed', type=int, default=1); ap.add_argument('--secs', type=int, default=720)
 ap.add_argument('--set', action='append', default=[], help='a setting of the cluster'); ap.add_argument('--kinds', default=','.join(faults.KINDS), help='the faults, or none')
+ap.add_argument('--pace', type=float, default=1, help='stretches the pauses of all but the largest uploads, which leaves those more of the cores')
 ap.add_argument('--without', default='', help='parts to leave out: stories, bulk, java, tools')
 A = ap.parse_args(); PARTS = [__import__(m) for m in ('stories', 'bulk', 'java', 'tools') if m not in A.without.split(',')]
 ROLES = [f'pointer,store@{z}' for z in 'abc'] + [f'commit,build@{z}' for z in 'ab'] + [f'serve@{z}' for z in ('a', 'b', 'c', 'far', 'far')]
@@ -22,7 +23,7 @@ def clients(name, loops, makes=(), last=None):
         writers.create(t)
         with MADE.get_lock(): MADE.value += 1
     while MADE.value < len(TS): time.sleep(.2)
-    together((loop, *x) for x in loops)
+    together((loop, x[0] * (1 if name in ('up-wide', 'up-long', 'flood') else A.pace), *x[1:]) for x in loops)
     for op, rq in random.sample(writers.DONE, min(100, len(writers.DONE))): attempt(op, *rq)
     last and last(); os._exit(0)
 def uploads(ts):
