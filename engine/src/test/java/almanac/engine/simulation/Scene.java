@@ -193,6 +193,7 @@ final class Scene {
                     Map<String, String> row = new TreeMap<>();
                     Stream.of(line.split(",", -1))
                             .forEach(value -> row.put(Schema.fold(header.get(row.size())), value));
+                    header.forEach(name -> row.putIfAbsent(Schema.fold(name), ""));
                     return row;
                 })
                 .toList();

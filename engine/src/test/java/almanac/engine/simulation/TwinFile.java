@@ -10,7 +10,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * A file that a {@link TwinStory} may send. Each row has a cell for every name in {@link #COLUMNS}, so any header fits.
+ * A file that a {@link TwinStory} may send. Each row has a cell for every name in {@link #COLUMNS}. Any other, as an undo
+ * may make up, is sent with empty cells.
  *
  * @param rows by key, in the file's order
  */
@@ -71,6 +72,7 @@ record TwinFile(List<String> header, Map<String, Map<String, String>> rows) {
         lines.replaceAll(row -> {
             Map<String, String> marked = new TreeMap<>(row);
             marked.put(Csv.DELETE_COLUMN, dice.chance(0.25) ? "1" : "0");
+            header.forEach(name -> marked.putIfAbsent(Schema.fold(name), ""));
             return marked;
         });
         return lines;
