@@ -8,6 +8,8 @@ import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadPlan;
+import almanac.engine.rebase.EarlierMerges;
 import almanac.engine.rebase.LastRoundPractice;
 import almanac.engine.rebase.ReadAhead;
 import almanac.engine.rebase.Rebased;
@@ -44,6 +46,7 @@ public final class HeadStart implements AutoCloseable {
     private final Upload upload;
     private final Staging staging;
     private boolean mayBegin;
+    private boolean isClosed;
     private @Nullable Rebaser rehearsing;
     private CompletableFuture<Boolean> rehearsed = CompletableFuture.completedFuture(false);
     private Rebaser.@Nullable Rehearsal rehearsal;
@@ -91,6 +94,9 @@ public final class HeadStart implements AutoCloseable {
             return;
         }
         practise(table, rows);
+        if (!isComparing) {
+            practiseMerges(table);
+        }
         if (Run.bytes(table.snapshot().edits()) <= HARMLESS_EDIT_BYTES) {
             readAheadOnce(table);
         }
@@ -147,6 +153,17 @@ public final class HeadStart implements AutoCloseable {
                 }));
     }
 
+    private void practiseMerges(Table table) {
+        if (upload.plan() instanceof UploadPlan.Replace
+                && table.standing().meetsFiles()
+                && table.base().file().hasRowFiles()
+                && !node.fileRows().mayBeUnopened(upload.table())) {
+            Runnable practice =
+                    () -> EarlierMerges.practise(node, upload.table(), table, upload.mergeTerms(), () -> !isClosed);
+            node.scheduler().start("practise merges", () -> Tasks.attempt("practise merges", practice));
+        }
+    }
+
     private static Replacement sameAs(Table table) {
         return Replacement.of(table.columns(), table.base().file());
     }
@@ -185,6 +202,7 @@ public final class HeadStart implements AutoCloseable {
 
     @Override
     public void close() {
+        isClosed = true;
         mayBegin = false;
         nextPracticeMillis = Long.MAX_VALUE;
         nextPracticeRows = Long.MAX_VALUE;

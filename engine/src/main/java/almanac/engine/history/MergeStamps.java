@@ -7,6 +7,7 @@ import almanac.engine.core.Sha256;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.Nearby;
+import almanac.format.bytes.Decoder;
 import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
 import almanac.format.keyed.KeyBatch;
@@ -59,11 +60,13 @@ public record MergeStamps(Node node, KeyHash hash, List<Run> runs, Lane lane) {
 
     /** The keys whose newest stamps pass a test, which runs on another thread. */
     public Stamped walk(Slice slice, Predicate<MergeStamp> test) {
-        Stamped found = new Stamped(new KeyBatch(0), new ArrayList<>());
+        int likely = (int) (keys() >> slice.bits());
         MergeCursor at = node.layers().open(Run.layers(runs), hash, slice, lane);
         return node.compute(() -> {
+            Stamped found = new Stamped(new KeyBatch(likely + likely / 16), new ArrayList<>(likely + likely / 16));
+            Decoder in = new Decoder(new byte[0]);
             while (at.next()) {
-                MergeStamp stamp = MergeStamp.decode(at.value(), runs.get(runs.size() - 1 - at.layer()));
+                MergeStamp stamp = MergeStamp.decode(at.valueIn(in), runs.get(runs.size() - 1 - at.layer()));
                 if (test.test(stamp)) {
                     at.copyTo(found.keys());
                     found.stamps().add(stamp);

@@ -15,9 +15,11 @@ import almanac.format.keyed.Slice;
 import almanac.format.keyed.ValueAt;
 import almanac.format.keyed.Values;
 import almanac.format.rule.MergeStamp;
+import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +30,12 @@ import org.slf4j.LoggerFactory;
  * Has a replace meet the keys whose last merges came up to its base. They may be millions, so it reads rows in batches, and for a
  * difference only those of the keys that differ. Tasks only.
  */
-final class EarlierMerges {
+public final class EarlierMerges {
     private static final Logger LOG = LoggerFactory.getLogger(EarlierMerges.class);
     private static final long LOGGED_MILLIS = 100;
+
+    /** A practice takes at most this part of the keys. */
+    private static final int PRACTICE_SHARE = 4;
 
     private final Node node;
     private final TableName name;
@@ -39,6 +44,12 @@ final class EarlierMerges {
     private final MergeTerms terms;
     private final MergeStamps stamps;
     private final Batches batches;
+
+    /** As {@link MergePass#run} takes them. */
+    private final long bytes;
+
+    private final int bits;
+    private final long sliceBytes;
 
     /** The file was built on that table. */
     EarlierMerges(Node node, TableName name, Table table, Replacement sent, MergeTerms terms) {
@@ -50,22 +61,45 @@ final class EarlierMerges {
         this.stamps = new MergeStamps(
                 node, table.hash(), table.standing().after(table.standing().endedMillis()), Lane.BULK);
         this.batches = new Batches(node, name, table, sent, Nearby.NONE, Lane.BULK);
+        long keys = Math.min(
+                stamps.keys(),
+                sent.changes() == null ? Long.MAX_VALUE : sent.file().stack().storedRows());
+        long stampBytes = Run.bytes(stamps.runs());
+        this.bytes = stampBytes
+                + Math.max(
+                        table.base().file().stack().likelyBytesOf(keys),
+                        sent.file().stack().likelyBytesOf(keys));
+        this.bits = Math.max(
+                stamps.sliceBits(), Slice.bitsToSplit(bytes, node.sizes().sliceBytes()));
+        this.sliceBytes = (Traces.HEAP_FACTOR * stampBytes + 2 * bytes) >> bits;
+    }
+
+    /**
+     * Has the table's row files, which lack its merges, meet some of those, and keeps nothing. The real pass takes three times as long
+     * while its code is cold. It goes a slice at a time, which leaves the compiler the most time for the fewest keys.
+     */
+    public static void practise(Node node, TableName name, Table table, MergeTerms terms, BooleanSupplier isWanted) {
+        Replacement unmerged =
+                Replacement.of(table.columns(), FileLayer.of(table.base().file().rowSet()));
+        new EarlierMerges(node, name, table, unmerged, terms).practise(isWanted);
+    }
+
+    private void practise(BooleanSupplier isWanted) {
+        batches.readOnlyAtHolders();
+        long slices = (1L << bits) / Math.max(PRACTICE_SHARE, stamps.keys() / Rebaser.PRACTISED_KEYS);
+        for (int index = 0; index < slices && isWanted.getAsBoolean(); index++) {
+            Slice slice = new Slice(bits, index);
+            node.workspace().run(name.tenant(), MergePass.heldBytes(sliceBytes, bytes >> bits), () -> {
+                MergeMeetings met = new MergeMeetings(table, sent);
+                meet(slice, met);
+                var _ = node.compute(() -> List.of(met.rows.take(bits), met.fates.take(bits)));
+            });
+        }
     }
 
     Replacement meet(Supplier<ObjectWriter> objects, Consumer<FileRef> onSaved) {
         node.fileRows().openIfUnheld(FileRows.Source.of(name, table));
         node.fileRows().openIfUnheld(new FileRows.Source(name, table.snapshot().seed(), sent.file()));
-        long keys = Math.min(
-                stamps.keys(),
-                sent.changes() == null ? Long.MAX_VALUE : sent.file().stack().storedRows());
-        long stampBytes = Run.bytes(stamps.runs());
-        long bytes = stampBytes
-                + Math.max(
-                        table.base().file().stack().likelyBytesOf(keys),
-                        sent.file().stack().likelyBytesOf(keys));
-        int bits = Math.max(
-                stamps.sliceBits(), Slice.bitsToSplit(bytes, node.sizes().sliceBytes()));
-        long sliceBytes = (Traces.HEAP_FACTOR * stampBytes + 2 * bytes) >> bits;
         long startMillis = node.nowMillis();
         Replacement next = new MergePass(node, name, table, sent, objects)
                 .announcing(onSaved)

@@ -74,8 +74,7 @@ final class MergePass {
         RunWriter entries = writers.get();
         RunWriter notes = writers.get();
         RunWriter revived = writers.get();
-        // A row is written once for the file, and twice for the report.
-        long heldBytes = sliceBytes + 3 * Workspace.PARTITION_COPIES * (bytes >> partitionBits);
+        long heldBytes = heldBytes(sliceBytes, bytes >> partitionBits);
         String owner = objects == null ? name.tenant() + " (commits)" : name.tenant();
         Tasks.forEach(
                 node.scheduler(),
@@ -106,6 +105,11 @@ final class MergePass {
                         was.leftOut().plus(leftOut),
                         was.changes().plus(changes),
                         was.givesUp()));
+    }
+
+    /** What a partition takes of the heap. A row is written once for the file, and twice for the report. */
+    static long heldBytes(long sliceBytes, long partitionBytes) {
+        return sliceBytes + 3 * Workspace.PARTITION_COPIES * partitionBytes;
     }
 
     /** For a pass that has no key to meet. */

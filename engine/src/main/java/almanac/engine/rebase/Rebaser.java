@@ -50,7 +50,7 @@ public final class Rebaser {
     /** Up to so many slices of edits and differences, a round is done here sooner than by a holder. With several partitions, its rows count too. */
     private static final int FEW_SLICES = 2;
 
-    private static final long PRACTISED_KEYS = 1_000_000;
+    static final long PRACTISED_KEYS = 1_000_000;
 
     private static final long HOST_MILLIS = 30_000;
 

@@ -5,6 +5,7 @@ import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.Caller;
+import almanac.engine.protocol.UploadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,18 +14,14 @@ import org.junit.jupiter.api.Test;
 
 class PracticeTest {
     private static final int ROWS = 1000;
+    private static final int MERGED = 120;
 
     @Test
     void theCommitterPractisesItsRoundWhileAFileArrivesAndChangesNothing() {
         Scene.aged(scene -> {
             scene.replace("", Scene.file(ROWS, "old"));
             scene.put("k1", "a=early");
-            Csv file = new Csv(
-                    List.of("id", "a"),
-                    IntStream.range(0, ROWS)
-                            .mapToObj(row -> Map.of("id", "k" + row, "a", "new"))
-                            .toList(),
-                    false);
+            Csv file = nextFile();
             long id = SmallPartsTest.open(scene, List.of(file));
             Network.Hold practice = scene.network.holdRequests(starting("Practise-last-round"));
             scene.outside.await(SmallPartsTest.put(scene, new Caller("", "part"), id, 1, file));
@@ -48,5 +45,40 @@ class PracticeTest {
             scene.call(engine -> engine.builder().parts().commitAndWait(TABLE, new Caller("", "commit"), id, 1));
             assertThat(scene.rows()).hasSize(ROWS).contains("k0,new", "k1,early", "k2,late");
         });
+    }
+
+    @Test
+    void theBuilderPractisesOnStandingMergesWhileAFileArrivesAndChangesNothing() {
+        Scene.aged(scene -> {
+            scene.replace("", Scene.file(ROWS, "old"));
+            long version =
+                    scene.replace("mode=merge", Scene.file(MERGED, "merged")).version();
+            Csv file = nextFile();
+            long id = SmallPartsTest.open(scene, List.of(file));
+            List<Network.Message> seen = new ArrayList<>();
+            scene.network.watch(seen::add);
+
+            scene.outside.await(SmallPartsTest.put(scene, new Caller("", "part"), id, 1, file));
+
+            scene.cluster.within(
+                    1000,
+                    "the builder asks for the rows of merged keys",
+                    () -> seen.stream().anyMatch(starting("Find-rows")));
+            scene.outside.sleep(500);
+            assertThat(scene.snapshot().version()).isEqualTo(version);
+            UploadResult result = scene.call(
+                    engine -> engine.builder().parts().commitAndWait(TABLE, new Caller("", "commit"), id, 1));
+            assertThat(result.mergedRows().kept()).isEqualTo(MERGED);
+            assertThat(scene.rows()).hasSize(ROWS).contains("k0,merged", "k" + MERGED + ",new");
+        });
+    }
+
+    private static Csv nextFile() {
+        return new Csv(
+                List.of("id", "a"),
+                IntStream.range(0, ROWS)
+                        .mapToObj(row -> Map.of("id", "k" + row, "a", "new"))
+                        .toList(),
+                false);
     }
 }

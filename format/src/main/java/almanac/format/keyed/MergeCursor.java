@@ -2,6 +2,7 @@ package almanac.format.keyed;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
 import almanac.format.cells.Key;
@@ -132,6 +133,11 @@ public final class MergeCursor {
 
     public Value value() {
         return current.value();
+    }
+
+    /** Sets a decoder on the value, which it needn't copy for that. */
+    public Decoder valueIn(Decoder in) {
+        return in.moveTo(bytes(), current.valueStart);
     }
 
     /** Adds the current key to a batch, and its value to that batch's values. */

@@ -78,7 +78,11 @@ public record MergeStamp(long millis, State state, long opening, List<Long> lack
     }
 
     public static MergeStamp decode(Value stored, Run run) {
-        Decoder in = new Decoder(stored.bytes()).expectFormat(FORMAT_VERSION, "a merge's stamp");
+        return decode(new Decoder(stored.bytes()), run);
+    }
+
+    public static MergeStamp decode(Decoder in, Run run) {
+        in.expectFormat(FORMAT_VERSION, "a merge's stamp");
         long own = in.number();
         return new MergeStamp(own == 0 ? run.newest() : own, STATES[in.count()], in.number(), in.list(Decoder::number));
     }
