@@ -18,6 +18,7 @@ import almanac.format.rule.MergeStamp;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -163,6 +164,6 @@ public final class EarlierMerges {
     }
 
     private static byte @Nullable [] cellsOf(ValueAt row) {
-        return row.isRow() ? row.toValue().bytes() : null;
+        return row.isRow() ? Arrays.copyOfRange(row.bytes, row.from, row.to) : null;
     }
 }

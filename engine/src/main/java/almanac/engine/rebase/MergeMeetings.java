@@ -101,6 +101,9 @@ final class MergeMeetings {
     }
 
     private Rows shown(Rows stored) {
+        if (ofTable.isNone() && ofUpload.isNone()) {
+            return stored;
+        }
         return new Rows(
                 ofTable.shownIfAny(stored.previous()),
                 ofTable.shownIfAny(stored.merged()),
@@ -233,10 +236,7 @@ final class MergeMeetings {
     }
 
     private void list(Key key, Fate.Merge merge, byte @Nullable [] before, byte @Nullable [] after) {
-        fates.add(
-                key,
-                Fate.ofMerged(merge, Row.decode(before, sources.length), Row.decode(after, sources.length))
-                        .encode());
+        fates.add(key, Fate.encodeMerged(merge, before, after, sources.length));
         kept += merge == Fate.Merge.KEPT_EARLIER || merge == Fate.Merge.KEPT_LATER ? 1 : 0;
         overwritten += merge == Fate.Merge.OVERWRITTEN ? 1 : 0;
     }

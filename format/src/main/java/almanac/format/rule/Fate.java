@@ -2,10 +2,12 @@ package almanac.format.rule;
 
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import almanac.format.cells.Cells;
 import almanac.format.cells.Row;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Value;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,9 @@ public record Fate(
 
     private static final int MERGE_SHIFT = 3;
 
+    /** Room for all but the cells. */
+    private static final int HEAD_BYTES = 24;
+
     /** Of an edited row. */
     public Fate(
             boolean rebased,
@@ -51,8 +56,20 @@ public record Fate(
         this(rebased, kept, clashed, overwritten, settled, before, after, Merge.NONE);
     }
 
-    public static Fate ofMerged(Merge merge, @Nullable Row before, @Nullable Row after) {
-        return new Fate(false, false, false, false, false, before, after, merge);
+    /** As {@link #encode}, for a merged row's stored cells. A replace may list millions, so it decodes none. */
+    @SuppressWarnings("EnumOrdinal")
+    public static Value encodeMerged(Merge merge, byte @Nullable [] before, byte @Nullable [] after, int cellCount) {
+        byte[] first = before == null ? null : Cells.resized(before, cellCount);
+        byte[] second = after == null ? null : Cells.resized(after, cellCount);
+        int bytes = HEAD_BYTES + (first == null ? 0 : first.length) + (second == null ? 0 : second.length);
+        Encoder out = encodeHead(false, merge.ordinal() << MERGE_SHIFT, false, new Encoder(bytes));
+        encodeCells(first, cellCount, out);
+        boolean unchanged = Arrays.equals(first, second);
+        out.flag(unchanged);
+        if (!unchanged) {
+            encodeCells(second, cellCount, out);
+        }
+        return new Value(Layer.Kind.INSERTS, out.toBytes());
     }
 
     public boolean keptMerged() {
@@ -70,10 +87,8 @@ public record Fate(
     /** As a value in a run: it starts like an {@link Entry}, with a version of 0. */
     @SuppressWarnings("EnumOrdinal")
     public Value encode() {
-        Encoder out = new Encoder().number(1).number(0);
-        out.flag(rebased)
-                .number((kept ? 1 : 0) | (clashed ? 2 : 0) | (settled ? 4 : 0) | merge.ordinal() << MERGE_SHIFT)
-                .flag(overwritten);
+        int earlier = (kept ? 1 : 0) | (clashed ? 2 : 0) | (settled ? 4 : 0) | merge.ordinal() << MERGE_SHIFT;
+        Encoder out = encodeHead(rebased, earlier, overwritten, new Encoder());
         encodeRow(before, out);
         boolean unchanged = Objects.equals(before, after);
         out.flag(unchanged);
@@ -99,6 +114,17 @@ public record Fate(
                 before,
                 after,
                 Merge.values()[earlier >> MERGE_SHIFT]);
+    }
+
+    private static Encoder encodeHead(boolean rebased, int earlier, boolean overwritten, Encoder out) {
+        return out.number(1).number(0).flag(rebased).number(earlier).flag(overwritten);
+    }
+
+    private static void encodeCells(byte @Nullable [] cells, int count, Encoder out) {
+        out.flag(cells != null);
+        if (cells != null) {
+            out.number(count).raw(cells, 0, cells.length);
+        }
     }
 
     private static void encodeRow(@Nullable Row row, Encoder out) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.format.Stacks;
 import almanac.format.bytes.CorruptFileException;
+import almanac.format.bytes.Encoder;
 import almanac.format.cells.Cells;
 import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
@@ -13,6 +14,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Example;
@@ -61,6 +64,33 @@ class KeyedFileTest {
         keys.forEach(key -> buffer.add(key, key.bytes()));
         KeyedFile file = KeyedFile.of(Stacks.bytes(buffer.take(0, true)));
         keys.forEach(key -> assertThat(file.get(hash, key.bytes())).isEqualTo(key.bytes()));
+    }
+
+    @Property(seed = "21", tries = 30)
+    void bufferOfAnySizeMakesTheSameFileAsAWriterAndThenStartsOver(
+            @ForAll long seed, @ForAll @IntRange(max = 17) int widthBits) {
+        Random dice = new Random(seed);
+        KeyedFileBuffer buffer = new KeyedFileBuffer();
+        for (int file = 0; file < 2; file++) {
+            List<Key> keys = IntStream.range(0, dice.nextInt(2 + Math.min(20_000, 1 << 20 >> widthBits)))
+                    .mapToObj(row -> Stacks.key(HASH, "k" + row))
+                    .sorted()
+                    .toList();
+            Encoder records = new Encoder();
+            int[] ends = new int[keys.size()];
+            for (int row = 0; row < ends.length; row++) {
+                byte[] value = new byte[dice.nextInt(1 << widthBits)];
+                dice.nextBytes(value);
+                buffer.add(keys.get(row), value);
+                Records.write(keys.get(row).bytes(), value, records);
+                ends[row] = records.size();
+            }
+            KeyedFileWriter writer = new KeyedFileWriter(0, true, ends.length, records.size());
+            for (int row = 0, start = 0; row < ends.length; start = ends[row++]) {
+                writer.add(keys.get(row).hash(), records.array(), start, ends[row] - start);
+            }
+            assertThat(Stacks.bytes(buffer.take(0, true))).isEqualTo(writer.finish());
+        }
     }
 
     @Property(seed = "3", tries = 300)

@@ -97,6 +97,21 @@ class EncodingsTest {
         assertThat(Fate.decode(fate.encode())).isEqualTo(fate);
     }
 
+    @Property(seed = "31", tries = 300)
+    void mergedRowIsListedFromItsBytesAsFromItsCells(
+            @ForAll("cells") List<String> before,
+            @ForAll("cells") List<String> after,
+            @ForAll boolean isSame,
+            @ForAll Fate.Merge merge,
+            @ForAll @IntRange(max = 6) int cellCount) {
+        byte[] first = before.isEmpty() ? null : Row.of(before).encode();
+        byte[] second = isSame ? first : after.isEmpty() ? null : Row.of(after).encode();
+        Fate fate = new Fate(
+                false, false, false, false, false, Row.decode(first, cellCount), Row.decode(second, cellCount), merge);
+        assertThat(Fate.encodeMerged(merge, first, second, cellCount).bytes())
+                .isEqualTo(fate.encode().bytes());
+    }
+
     @Property(seed = "4", tries = 200)
     void snapshotAndBaseComeBack(
             @ForAll("files") FileRef one,
