@@ -5,7 +5,8 @@ usage: one-node.py FOLDER PORT make CHECKOUT
        one-node.py FOLDER PORT CHECKOUT plain|aged|merged...
 
 `make` leaves a stopped node in FOLDER. Every other run starts from a copy of it, so two builds meet the same seeded edits and merges.
-Their replies, and the digests of their exports and reports, must then be the same. PROFILE=FOLDER needs ASYNC_PROFILER=its library.
+Their replies must then be the same, and so must the digests of their exports, which DIGESTS=1 adds.
+PROFILE=FOLDER needs ASYNC_PROFILER=its library.
 """
 import collections, contextlib, glob, hashlib, json, os, random, re, shutil, subprocess, sys, time, urllib.request
 
