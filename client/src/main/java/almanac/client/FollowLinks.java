@@ -20,6 +20,9 @@ final class FollowLinks {
     /** What has not been current for this long moves, so that it seldom gets stale. */
     private static final long BEHIND_MILLIS = 2500;
 
+    /** Events may name any number of tenants, and a node answers a link in order. So this many of their lists are asked for at a time. */
+    private static final int MOST_OPEN_LISTS = 512;
+
     private record Pause(long untilMillis, int failures) {}
 
     private final LocalTables owner;
@@ -29,6 +32,7 @@ final class FollowLinks {
     private final Map<Routes.Target, FollowLink> open = new HashMap<>();
     private final Map<Routes.Target, Pause> paused = new HashMap<>();
     private final Set<Followed> waiting = new LinkedHashSet<>();
+    private final List<Followed> openLists = new ArrayList<>();
 
     /** Whether anything has happened for which those that wait should be looked at before the next tick. */
     private boolean hasNews;
@@ -73,11 +77,17 @@ final class FollowLinks {
         }
         hasNews = false;
         long nowMillis = LocalClock.now();
+        openLists.removeIf(one -> one.link == null || one.isInStep);
         for (Followed one : List.copyOf(waiting)) {
-            FollowLink link = one.notBeforeMillis > nowMillis ? null : linkFor(one, nowMillis);
+            boolean mayWait = one instanceof LocalTenant tenant && !tenant.isKept && tenant.listing == null;
+            boolean waits = one.notBeforeMillis > nowMillis || (mayWait && openLists.size() >= MOST_OPEN_LISTS);
+            FollowLink link = waits ? null : linkFor(one, nowMillis);
             if (link != null && link.isReady() && waiting.remove(one)) {
                 one.notBeforeMillis = nowMillis + BEHIND_MILLIS;
                 link.follow(one);
+                if (mayWait) {
+                    openLists.add(one);
+                }
             }
         }
     }

@@ -19,6 +19,9 @@ abstract class Feed {
     /** Set by the followers' thread, so that a feed which is closed before it starts never does. */
     volatile boolean isClosed;
 
+    /** Whether its start is under way or over. It belongs to the followers' thread. */
+    boolean isClaimed;
+
     private final Consumer<Problem> ended;
     private boolean isRunning;
 
@@ -43,6 +46,13 @@ abstract class Feed {
 
     /** Nobody follows it any longer. */
     void release() {}
+
+    /** True for the one caller that is to start it. On the followers' thread. */
+    final boolean claimStart() {
+        boolean isFirst = !isClaimed && !isClosed;
+        isClaimed = true;
+        return isFirst;
+    }
 
     /** Returns after its first step, and goes on by itself. */
     final void start() {

@@ -88,19 +88,15 @@ public final class Followers {
     }
 
     /** Throws if it is a new one, and the node has no room for that. */
-    Topic topic(String name, Supplier<Topic> make) {
+    Topic topic(Subscriber asker, String name, Supplier<Topic> make) {
         Topic topic = topics.get(name);
         if (topic == null) {
             charge.add(TOPIC_BYTES);
-            Topic made = make.get();
-            topics.put(name, made);
-            smallErrands.run(
-                    () -> {
-                        made.feed().start();
-                        return true;
-                    },
-                    _ -> {});
-            return made;
+            topic = make.get();
+            topics.put(name, topic);
+        }
+        if (!topic.feed().isClaimed) {
+            smallErrands.start(asker, topic.feed());
         }
         return topic;
     }

@@ -274,11 +274,11 @@ public final class Subscriber {
         if (tenant != null) {
             TableName.check("tenant", tenant);
             grant.require(tenant, Grant.Access.READ);
-            return followers.topic(name, () -> new TenantTopic(followers, tenant));
+            return followers.topic(this, name, () -> new TenantTopic(followers, tenant));
         }
         TableName table = TableName.parse(name);
         grant.require(table.tenant(), table.table(), Grant.Access.READ);
-        return followers.topic(name, () -> new TableTopic(followers, table));
+        return followers.topic(this, name, () -> new TableTopic(followers, table));
     }
 
     private void remove(String name) {

@@ -105,7 +105,7 @@ final class TableTopic extends Topic {
                         .filter(table -> table.head.version() == version)
                         .findAny()
                         .orElse(null);
-                followers.errandsFor(now).run(() -> feed.changeSince(version, sent), found -> {
+                followers.errandsFor(now).run(this, () -> feed.changeSince(version, sent), found -> {
                     askedVersions.remove(version);
                     if (found != null && found.epoch() == now.epoch()) {
                         keep(found);
@@ -144,7 +144,7 @@ final class TableTopic extends Topic {
         if (part == null) {
             waiting.add(asker);
             if (transfer.askedPlaces.add(place)) {
-                followers.errandsFor(transfer.table.head).run(() -> transfer.table.partAt(place), found -> {
+                followers.errandsFor(transfer.table.head).run(this, () -> transfer.table.partAt(place), found -> {
                     transfer.askedPlaces.remove(place);
                     if (found == null) {
                         end(transfer);
@@ -169,7 +169,7 @@ final class TableTopic extends Topic {
     }
 
     private void askForWhole() {
-        followers.errandsFor(requireNonNull(head)).run(feed::whole, table -> {
+        followers.errandsFor(requireNonNull(head)).run(this, feed::whole, table -> {
             isAskingForWhole = false;
             if (table != null) {
                 Transfer transfer = new Transfer(table);

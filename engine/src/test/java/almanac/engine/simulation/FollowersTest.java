@@ -43,6 +43,27 @@ class FollowersTest {
     }
 
     @Test
+    void newFollowerGoesAheadOfAnothersThousandsOfListsEvenForATableThatIsBehindThem() {
+        Scene.small(scene -> {
+            scene.replace("", file(10, "old"));
+            scene.outside.sleep(500);
+            Machine node = scene.cluster.machine("serve-1");
+            Listener greedy = new Listener(scene.auditor, scene.cluster.world);
+            greedy.connect(node, admin(node));
+            IntStream.range(0, 3000).forEach(tenant -> greedy.follow("stranger-" + tenant + "/*"));
+            greedy.follow(NAME);
+            Listener modest = new Listener(scene.auditor, scene.cluster.world);
+            modest.connect(node, admin(node));
+
+            modest.follow(NAME);
+
+            scene.cluster.within(10_000, "it has the table", () -> modest.rowsSent == 10);
+            assertThat(greedy.freshAtMillis).hasSizeLessThan(1500);
+            scene.cluster.within(30_000, "the other has all", () -> greedy.freshAtMillis.size() == 3001);
+        });
+    }
+
+    @Test
     void followerGoesOnFromItsVersionAtAnotherNode() {
         Scene.small(scene -> {
             scene.replace("", file(100, "old"));
