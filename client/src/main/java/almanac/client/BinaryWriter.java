@@ -59,26 +59,32 @@ final class BinaryWriter {
         raw(utf8, from, count);
     }
 
-    /** Most keys are short and ASCII, and need no array of their own. */
     void key(String key) {
-        int count = key.length();
-        if (count < 0x80) {
-            reserve(count + 1);
-            byte[] into = bytes;
-            int first = length + 1;
-            int bits = 0;
-            for (int at = 0; at < count; at++) {
-                char next = key.charAt(at);
-                bits |= next;
-                into[first + at] = (byte) next;
-            }
-            if (bits < 0x80) {
-                into[length] = (byte) count;
-                length = first + count;
-                return;
-            }
+        int start = length;
+        number(key.length());
+        if (!rawIfAscii(key)) {
+            length = start;
+            text(Query.keyBytes(key));
         }
-        text(Query.keyBytes(key));
+    }
+
+    /** Most keys are short and ASCII, and need no array of their own. Otherwise it writes nothing, and returns false. */
+    boolean rawIfAscii(String key) {
+        int count = key.length();
+        if (count >= 0x80) {
+            return false;
+        }
+        reserve(count);
+        byte[] into = bytes;
+        int first = length;
+        int bits = 0;
+        for (int at = 0; at < count; at++) {
+            char next = key.charAt(at);
+            bits |= next;
+            into[first + at] = (byte) next;
+        }
+        length = bits < 0x80 ? first + count : first;
+        return bits < 0x80;
     }
 
     void raw(byte[] source, int from, int count) {

@@ -70,8 +70,9 @@ final class EnrichmentBatch<E> {
             String tenant = tenants[event];
             tenants[event] = tenant == null || tenant.isEmpty() ? null : tenant;
         }
+        @Nullable KnownTable[][] ofEvents = tables.of(tenants);
         for (int event = 0; event < tenants.length; event++) {
-            @Nullable KnownTable[] own = tables.of(tenants[event]);
+            @Nullable KnownTable[] own = ofEvents[event];
             for (int step = 0; step < own.length; step++) {
                 known[step * tenants.length + event] = own[step];
             }

@@ -26,6 +26,13 @@ record LocalShape(Columns columns, Match match, int keyColumns, BitSet rangeKind
     }
 
     /** The stored key to look for first. It is empty, which no row's is, if none can match. */
+    void writeFirstKey(String asked, BinaryWriter out) {
+        if (columns.keyColumn() < 0 || !out.rawIfAscii(asked)) {
+            byte[] key = firstKey(asked);
+            out.raw(key, 0, key.length);
+        }
+    }
+
     byte[] firstKey(String asked) {
         if (columns.keyColumn() >= 0) {
             return Query.keyBytes(asked);

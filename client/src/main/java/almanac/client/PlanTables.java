@@ -27,9 +27,18 @@ final class PlanTables {
     }
 
     /** For each step, its table, or null if that has yet to be {@linkplain #learn learnt}. */
-    @Nullable
-    KnownTable[] of(@Nullable String tenant) {
+    private @Nullable KnownTable[] of(@Nullable String tenant) {
         return tenant == null ? shared : byTenant.getOrDefault(tenant, shared);
+    }
+
+    /** The same for each tenant. */
+    @Nullable
+    KnownTable[][] of(@Nullable String[] tenants) {
+        @Nullable KnownTable[][] all = new KnownTable[tenants.length][];
+        for (int event = 0; event < tenants.length; event++) {
+            all[event] = of(tenants[event]);
+        }
+        return all;
     }
 
     /** Null if the event's tenant is needed, and is no name. */
@@ -48,7 +57,8 @@ final class PlanTables {
             return;
         }
         if (steps.get(step).tenant() == null) {
-            byTenant.computeIfAbsent(table.name.tenant(), unused -> shared.clone())[step] = table;
+            // A copy that nothing else names lies beside its entry, also after a collection.
+            byTenant.computeIfAbsent(String.valueOf(table.name.tenant().toCharArray()), unused -> shared.clone())[step] = table;
         } else {
             shared[step] = table;
             of(tenant)[step] = table;

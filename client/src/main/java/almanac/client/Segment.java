@@ -13,6 +13,9 @@ final class Segment {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int BUCKET_BYTES = 48;
 
+    /** What {@link #find} gives for a key that has no row. */
+    static final long NO_CELLS = (long) Rows.ABSENT << Integer.SIZE;
+
     static final byte[] EMPTY = of(new byte[0], 0, 0);
 
     private Segment() {}
@@ -87,7 +90,7 @@ final class Segment {
     }
 
     private static boolean hasKeyOf(byte[] segment, int entry, byte[] other, int record) {
-        return find(segment, entry, other, keyAt(other, record), keyLength(other, record)) != Rows.ABSENT;
+        return find(segment, entry, other, keyAt(other, record), keyLength(other, record)) != NO_CELLS;
     }
 
     /** Returns where the copy ends. */
@@ -146,20 +149,43 @@ final class Segment {
         return bucketAt(segment, Integer.BYTES);
     }
 
-    /** Where the key's record is in the bucket of that entry, or {@link Rows#ABSENT}. */
-    static int find(byte[] segment, int entry, byte[] key, int keyAt, int keyLength) {
+    /** Seeks a key in the bucket of that entry. The upper half of the result is the place of its cells, and the lower half their length. */
+    static long find(byte[] segment, int entry, byte[] key, int keyAt, int keyLength) {
         int end = bucketAt(segment, entry + Integer.BYTES);
-        long last = lastWord(key, keyAt, keyLength);
-        for (int at = bucketAt(segment, entry); at < end; at = endOf(segment, at)) {
-            int from = keyAt(segment, at);
-            if (numberAt(segment, at) == keyLength
-                    && lastWord(segment, from, keyLength) == last
-                    && (keyLength <= Long.BYTES
-                            || Arrays.equals(segment, from, from + keyLength, key, keyAt, keyAt + keyLength))) {
-                return at;
+        // The index lies before any record, so a word can be read that ends with its key.
+        int unused = Byte.SIZE * (Long.BYTES - Math.min(keyLength, Long.BYTES));
+        long last = endOfKey(key, keyAt, keyLength, unused);
+        for (int at = bucketAt(segment, entry); at < end; ) {
+            int ownLength = segment[at];
+            int cellsLength = segment[at + 1];
+            int cells = at + 2 + ownLength;
+            if ((ownLength | cellsLength) < 0) {
+                ownLength = keyLength(segment, at);
+                cells = cellsAt(segment, at);
+                cellsLength = endOf(segment, at) - cells;
             }
+            long difference = ((long) BinaryReader.LONGS.get(segment, cells - Long.BYTES) >>> unused ^ last) | (ownLength ^ keyLength);
+            if (difference == 0
+                    && (keyLength <= Long.BYTES
+                            || Arrays.equals(segment, cells - keyLength, cells, key, keyAt, keyAt + keyLength))) {
+                return (long) cells << Integer.SIZE | cellsLength;
+            }
+            at = cells + cellsLength;
         }
-        return Rows.ABSENT;
+        return NO_CELLS;
+    }
+
+    /** Its last eight bytes, or all of them. No row has the empty key, so that may give anything. */
+    private static long endOfKey(byte[] key, int keyAt, int keyLength, int unusedBits) {
+        int end = keyAt + keyLength;
+        if (end >= Long.BYTES) {
+            return (long) BinaryReader.LONGS.get(key, end - Long.BYTES) >>> unusedBits;
+        }
+        long word = 0;
+        for (int at = end - 1; at >= keyAt; at--) {
+            word = word << Byte.SIZE | (key[at] & 0xFF);
+        }
+        return word;
     }
 
     static long hashOfKey(long seed, byte[] bytes, int record) {
