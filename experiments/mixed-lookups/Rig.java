@@ -156,6 +156,7 @@ public class Rig {
                 double nanos = side.time(keys);
                 if (round > 0) side.times.add(nanos);
             }
+        for (Side side : sides) if (sides.size() == 1) System.out.printf("%.1f bytes a key%n", Arrays.stream(side.lengths).average().orElseThrow() / keys);
         List<Double> first = new ArrayList<>(sides.getFirst().times);
         for (Side side : sides) {
             List<Double> ratios = new ArrayList<>();

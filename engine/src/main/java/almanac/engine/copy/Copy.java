@@ -96,8 +96,7 @@ public final class Copy {
         this.name = name;
         this.among = among;
         floors = among.floors;
-        byte[] padded = PaddedName.of(name);
-        tag = among.heads.tagOf(padded, 0, padded.length);
+        tag = among.heads.tagOf(PaddedName.of(name));
         number = among.counts.takeNumber();
         counts = among.counts.pageOf(number);
     }

@@ -1,6 +1,5 @@
 package almanac.engine.copy;
 
-import almanac.format.bytes.Words;
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.KeyKind;
 import almanac.format.keyed.KeyedFile;
@@ -85,27 +84,26 @@ public final class Head {
             longName = last.longName;
             nameLength = last.nameLength;
         } else {
-            byte[] name = PaddedName.of(copy.name);
-            name0 = Words.get(name, 0);
-            name1 = Words.get(name, 8);
-            name2 = Words.get(name, 16);
-            name3 = Words.get(name, 24);
-            longName = name.length > PaddedName.BLOCK_BYTES ? name : null;
-            nameLength = (short) copy.name.toString().length();
+            PaddedName name = PaddedName.of(copy.name);
+            name0 = name.word0;
+            name1 = name.word1;
+            name2 = name.word2;
+            name3 = name.word3;
+            longName = name.length > PaddedName.BLOCK_BYTES ? name.nameBytes() : null;
+            nameLength = (short) name.length;
         }
         counts = copy.counts;
         number = copy.number;
         currentAsOfMillis = copy.currentAsOfMillis();
     }
 
-    /** Whether a {@link PaddedName} is its own. */
-    public boolean isNamed(byte[] text, int from, int length) {
-        long difference = (nameLength ^ length)
-                | (name0 ^ Words.get(text, from))
-                | (name1 ^ Words.get(text, from + 8))
-                | (name2 ^ Words.get(text, from + 16))
-                | (name3 ^ Words.get(text, from + 24));
-        return difference == 0 && (longName == null || PaddedName.areEqual(longName, 0, text, from, length));
+    public boolean isNamed(PaddedName name) {
+        long difference = (nameLength ^ name.length)
+                | (name0 ^ name.word0)
+                | (name1 ^ name.word1)
+                | (name2 ^ name.word2)
+                | (name3 ^ name.word3);
+        return difference == 0 && (longName == null || name.isStartOf(longName));
     }
 
     public boolean isListedAfter(long others) {
@@ -131,7 +129,7 @@ public final class Head {
     /** The same for what lies one step further. */
     public int loadNeighbours(int stripe) {
         return (int) counts[KeyCounts.cell(stripe, number)]
-                + (shape == null ? 0 : shape.names.length)
+                + (shape == null ? 0 : shape.load())
                 + (longName == null ? 0 : longName.length)
                 + (warmth == null ? 0 : warmth.load());
     }

@@ -75,17 +75,18 @@ public final class Heads {
     }
 
     private final long seed;
+    private final long otherSeed;
     private volatile Slots slots = new Slots(LEAST_SLOTS);
     private int count;
     private volatile long listed;
 
     Heads(long secret) {
         seed = new KeyHash(secret).of(new byte[0]);
+        otherSeed = PaddedName.fold(seed, 0x9e3779b97f4a7c15L);
     }
 
-    /** Of a {@link PaddedName}. */
-    public int tagOf(byte[] name, int from, int length) {
-        return (int) PaddedName.hash(name, from, length, seed) | 1;
+    public int tagOf(PaddedName name) {
+        return (int) name.hash(seed, otherSeed) | 1;
     }
 
     /** It has every head that was published before this call, or a later one. */

@@ -40,6 +40,9 @@ public final class Shape {
     /** Whether every name is short, and needs no escape in JSON. */
     public final boolean hasPlainNames;
 
+    /** The names as a writer of JSON has prepared them. Null until a row is written so. */
+    public volatile long @Nullable [] jsonNames;
+
     private volatile long digest;
     private volatile @Nullable Map<String, Integer> positions;
 
@@ -107,6 +110,12 @@ public final class Shape {
         MessageDigest sha = Sha256.start();
         sha.update(bytes.array(), 0, bytes.size());
         return Words.get(sha.digest(), 0) | 1;
+    }
+
+    /** As {@link Head#loadFields}. */
+    int load() {
+        long[] json = jsonNames;
+        return json == null ? columns : (int) json[0];
     }
 
     /** The place of the column with exactly that name, or -1. */

@@ -29,7 +29,7 @@ final class DirectReads {
     /** The queries that must be read through their views after all: for large rows, for damage, or for the disk. */
     private final BitSet givenUp;
 
-    /** The stored form of a key that isn't one exact column. */
+    /** The stored forms of the probe's keys that aren't one exact column. */
     private final Encoder stored = new Encoder(32);
 
     /** For each key in the probe, what turns its stored row into the shown one, if that takes anything. Null until one does. */
@@ -51,11 +51,6 @@ final class DirectReads {
         probe = new MixedProbe(keysAtOnce);
     }
 
-    /** Whether it takes so many keys of that head. */
-    boolean suits(Head head, int keys) {
-        return head.isDirect && (!head.isMapped || suitsMapped(head.warmth, keys));
-    }
-
     private boolean suitsMapped(@Nullable Warmth warmth, int keys) {
         if (decidedNanos == 0) {
             decidedNanos = requireNonNull(copies).diskWaits().nanos() | 1;
@@ -64,36 +59,62 @@ final class DirectReads {
         return mayReadMapped && (warmth == null || warmth.allows(keys, decidedNanos));
     }
 
-    /** The keys between two numbers have their spans after {@link #finish}, unless their query has been given up. */
-    void add(Queries queries, Head head, int firstKey, int endKey) {
+    /** Gives the keys between two numbers their spans, if their queries are {@linkplain Query#isDirect direct} and aren't given up. */
+    void read(Queries queries, @Nullable Head[] heads, int firstKey, int endKey) {
+        for (int key = firstKey; key < endKey; ) {
+            int end = Math.min(endKey, key + keysAtOnce);
+            try {
+                add(queries, heads, key, end);
+            } finally {
+                finish(queries);
+            }
+            key = end;
+        }
+    }
+
+    private void add(Queries queries, @Nullable Head[] heads, int firstKey, int endKey) {
         byte[] text = queries.keyBytes();
         int[] ends = queries.keyEnds();
-        KeyKind kind = requireNonNull(head.shape).kind;
+        int[] queryOfKey = queries.queryOfKey;
+        Query[] all = queries.all;
         for (int key = firstKey, start = queries.keyStart(firstKey); key < endKey; start = ends[key++]) {
-            hasMappedKeys |= head.isMapped;
-            if (!head.isPlain) {
-                projections = projections != null ? projections : new Projection[keysAtOnce];
-                projections[probe.count()] = head.view.projection();
-                hasProjections = true;
-            }
-            if (kind != null) {
-                kind.writeStored(text, start, ends[key], stored.cutTo(0));
-            }
-            if (kind == null
-                    ? add(key, head, text, start, ends[key] - start)
-                    : add(key, head, stored.array(), 0, stored.size())) {
-                finish(queries);
+            Query query = all[queryOfKey[key]];
+            if (query.isDirect) {
+                Head head = requireNonNull(heads[queryOfKey[key]]);
+                if (head.isMapped && key == query.firstKey && !suitsMapped(head.warmth, query.endKey - key)) {
+                    query.isDirect = false;
+                    givenUp.set(queryOfKey[key]);
+                    continue;
+                }
+                hasMappedKeys |= head.isMapped;
+                if (!head.isPlain) {
+                    expectProjection(head);
+                }
+                KeyKind kind = query.shape().kind;
+                if (kind == null) {
+                    add(key, head, text, start, ends[key] - start);
+                } else {
+                    int from = stored.size();
+                    kind.writeStored(text, start, ends[key], stored);
+                    add(key, head, stored.array(), from, stored.size() - from);
+                }
             }
         }
     }
 
-    private boolean add(int key, Head head, byte[] text, int from, int length) {
-        long hash = head.hash.of(text, from, length);
-        boolean mayBeEdited = FileLayout.passes(FileLayout.filterMask(hash), head.editWord(hash)) != 0;
-        return probe.add(key, hash, text, from, length, head.base, mayBeEdited ? head.runs : null);
+    private void expectProjection(Head head) {
+        projections = projections != null ? projections : new Projection[keysAtOnce];
+        projections[probe.count()] = head.view.projection();
+        hasProjections = true;
     }
 
-    void finish(Queries queries) {
+    private void add(int key, Head head, byte[] text, int from, int length) {
+        long hash = head.hash.of(text, from, length);
+        boolean mayBeEdited = (FileLayout.filterMask(hash) & ~head.editWord(hash)) == 0;
+        probe.add(key, hash, text, from, length, head.base, mayBeEdited ? head.runs : null);
+    }
+
+    private void finish(Queries queries) {
         DiskWaits disk = hasMappedKeys ? requireNonNull(copies).diskWaits() : null;
         long startNanos = disk == null ? 0 : disk.nanos();
         int count = probe.count();
@@ -112,6 +133,7 @@ final class DirectReads {
                 project(queries, done);
             }
             probe.clear();
+            stored.cutTo(0);
             hasMappedKeys = false;
             decidedNanos = 0;
         }

@@ -41,11 +41,9 @@ final class HeadSearch {
         Heads.Slots slots = directory.slots();
         @Nullable Head[] heads = this.heads;
         int[] tags = this.tags;
-        byte[] names = queries.names;
-        int[] starts = queries.nameStarts;
-        short[] lengths = queries.nameLengths;
+        Query[] all = queries.all;
         for (int query = from; query < to; query++) {
-            tags[query] = directory.tagOf(names, starts[query], lengths[query]);
+            tags[query] = directory.tagOf(all[query]);
         }
         int sum = slots.find(tags, from, to, heads);
         for (int query = from; query < to; query++) {
@@ -55,7 +53,7 @@ final class HeadSearch {
         boolean hasNew = false;
         for (int query = from; query < to; query++) {
             Head head = heads[query];
-            if (head != null && head.isNamed(names, starts[query], lengths[query])) {
+            if (head != null && head.isNamed(all[query])) {
                 hasNew |= head.isListedAfter(listedBefore);
             } else {
                 heads[query] = null;

@@ -32,20 +32,21 @@ final class KeyCharges {
         int place = KeyCounts.account(head, stripe);
         long account = head.counts[place];
         int left = (int) account - keys;
-        if (left >= 0) {
-            account -= keys;
-        } else {
-            String tenant = head.copy.name.tenant();
-            try {
-                account = (long) rates.numberOf(tenant) << Integer.SIZE | rates.prepayKeys(tenant, -left);
-            } catch (AlmanacException overRate) {
-                usage.refused(tenant, head.copy.name.table());
-                throw overRate;
-            }
-        }
+        account = left >= 0 ? account - keys : prepay(head, -left);
         head.counts[place] = account;
         KeyCounts.add(head, stripe, keys);
         return (int) (account >>> Integer.SIZE);
+    }
+
+    /** Returns the new account. It is apart so that the compiler finds {@link #charge} small enough to inline. */
+    private long prepay(Head head, int keys) {
+        String tenant = head.copy.name.tenant();
+        try {
+            return (long) rates.numberOf(tenant) << Integer.SIZE | rates.prepayKeys(tenant, keys);
+        } catch (AlmanacException overRate) {
+            usage.refused(tenant, head.copy.name.table());
+            throw overRate;
+        }
     }
 
     void refund(Head head, int stripe, int keys) {

@@ -69,11 +69,8 @@ public final class Pass {
                 if (copies != null) {
                     search.find(copies.heads(), queries, to, stripe);
                 }
-                try {
-                    admit(queries, from, to);
-                } finally {
-                    direct.finish(queries);
-                }
+                admit(queries, from, to);
+                direct.read(queries, search.heads, queries.firstKey(from), queries.endKey(to - 1));
             }
             if (!byView.isEmpty()) {
                 new ViewReads(requireNonNull(node.own()), queries, staleUntilMillis).read(byView, search.heads);
@@ -98,33 +95,33 @@ public final class Pass {
         @Nullable Head[] heads = search.heads;
         long intactFrom = node.losses().intactFrom();
         boolean hasRoom = queries.room() >= 0;
-        for (int query = from, firstKey = queries.firstKey(from); query < to; query++) {
-            int endKey = queries.endKey(query);
-            int keys = endKey - firstKey;
-            Head head = heads[query];
-            long minVersion = queries.minVersion(query);
+        Query[] all = queries.all;
+        for (int number = from; number < to; number++) {
+            Query query = all[number];
+            int keys = query.endKey - query.firstKey;
+            Head head = heads[number];
+            query.isDirect = false;
             try {
                 boolean isUsual = head != null
-                        && queries.isNew(query)
+                        && query.isNew()
                         && head.isDirect
-                        && head.version >= minVersion
-                        && (minVersion == 0 || minVersion >= intactFrom)
+                        && head.version >= query.minVersion
+                        && (query.minVersion == 0 || query.minVersion >= intactFrom)
                         && keys <= Math.min(keysLeft, Limits.LIGHT_KEYS)
                         && hasRoom;
-                head = isUsual ? head : headIfDue(queries, query, head);
+                head = isUsual ? head : headIfDue(queries, number, head);
                 if (head != null) {
-                    charge(queries, query, head, keys);
-                    if (direct.suits(head, keys)) {
-                        queries.label(query, head.version, head.isStale(staleUntilMillis), requireNonNull(head.shape));
-                        direct.add(queries, head, firstKey, endKey);
+                    charge(query, head, keys);
+                    query.isDirect = head.isDirect;
+                    if (head.isDirect) {
+                        query.label(head.version, head.isStale(staleUntilMillis), requireNonNull(head.shape));
                     } else {
-                        byView.set(query);
+                        byView.set(number);
                     }
                 }
             } catch (AlmanacException refusal) {
-                queries.refuse(query, refusal.problem(), false);
+                queries.refuse(number, refusal.problem(), false);
             }
-            firstKey = endKey;
         }
     }
 
@@ -135,7 +132,7 @@ public final class Pass {
             return null;
         }
         int known = KeyCharges.tenantOf(head, stripe);
-        queries.tenants[query] = known != 0 ? known : node.charges().numberOf(head.copy.name);
+        queries.all[query].tenant = known != 0 ? known : node.charges().numberOf(head.copy.name);
         if (queries.verdict(query) != Verdict.UNTRIED) {
             return null;
         }
@@ -153,24 +150,24 @@ public final class Pass {
         return null;
     }
 
-    private void charge(Queries queries, int query, Head head, int keys) {
-        if (queries.isPaid(query)) {
+    private void charge(Query query, Head head, int keys) {
+        if (query.isPaid) {
             head.copy.countKeys(keys);
         } else {
             try {
-                queries.tenants[query] = node.charges().charge(head, stripe, keys);
+                query.tenant = node.charges().charge(head, stripe, keys);
             } catch (AlmanacException overRate) {
-                queries.tenants[query] = node.charges().numberOf(head.copy.name);
+                query.tenant = node.charges().numberOf(head.copy.name);
                 throw overRate;
             }
-            queries.setPaid(query, true);
+            query.isPaid = true;
         }
         keysLeft -= keys;
     }
 
     /** For a query whose name the directory didn't have. Returns null, after a verdict, unless there is a head after all. */
     private @Nullable Head withoutHead(Queries queries, int query) {
-        queries.tenants[query] = 0;
+        queries.all[query].tenant = 0;
         TableName table;
         try {
             table = queries.table(query);
@@ -183,7 +180,7 @@ public final class Pass {
         if (head != null) {
             return search.take(query, head);
         }
-        queries.tenants[query] = node.charges().numberOf(table);
+        queries.all[query].tenant = node.charges().numberOf(table);
         if (queries.verdict(query) != Verdict.UNTRIED || keysLeft <= 0) {
             return null;
         }

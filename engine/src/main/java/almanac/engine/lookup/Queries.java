@@ -3,12 +3,12 @@ package almanac.engine.lookup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.copy.PaddedName;
 import almanac.engine.copy.Shape;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
+import almanac.engine.lookup.Query.Rare;
 import almanac.format.bytes.Span;
 import almanac.format.bytes.Words;
 import almanac.format.cells.Keys;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keys of any tables, and what has been found for them. A <em>query</em> is some neighbouring keys with one table and one least
- * version. Queries and keys are numbered from 0, and lie in arrays that can be used again, so that none needs an object. One thread
+ * version. Queries and keys are numbered from 0, and their room can be used again, so that a batch allocates nothing. One thread
  * at a time.
  */
 public final class Queries {
@@ -50,44 +50,25 @@ public final class Queries {
         NO_TABLE
     }
 
-    private static final Verdict[] VERDICTS = Verdict.values();
-
     /** Longer than any name. */
     private static final int MOST_NAME_BYTES = 260;
 
     /** How far past its end a {@link Words#copy} may write. */
     private static final int SLACK = 2 * Long.BYTES;
 
-    private static final int BYTES_PER_QUERY = 64;
     private static final int KEPT_ROW_BYTES = Limits.LIGHT_BYTES / 2;
 
     Later later;
 
     private int count;
 
-    /** Each is a {@link PaddedName}. */
-    byte[] names;
-
-    private int namesEnd;
-    int[] nameStarts;
-    short[] nameLengths;
-    private int[] endKeys;
-    private long[] minVersions;
-    private boolean[] paid;
-
-    private byte[] verdicts;
-    private long[] versions;
-    private boolean[] stale;
-    private @Nullable Shape[] shapes;
-    int[] tenants;
-
-    /** Few queries have one. Null until any does. */
-    private @Nullable Rare @Nullable [] rare;
+    /** Behind the last lie those of earlier uses, and then nulls. */
+    Query[] all;
 
     private int keyCount;
     private byte[] keyBytes;
     private int[] keyEnds;
-    private int[] queryOfKey;
+    int[] queryOfKey;
 
     /** For each key the span of its cells, or its place among the keys of what is {@link #coming}. */
     long[] spans;
@@ -101,26 +82,10 @@ public final class Queries {
     /** What a pass has read in vain. */
     long spentBytes;
 
-    /** @param cells where its spans lie, if not in {@link #found} */
-    private record Rare(
-            @Nullable Problem problem,
-            byte @Nullable [] cells,
-            @Nullable CompletableFuture<Optional<Answer>> coming) {}
-
     /** It grows beyond these sizes as needed. */
     public Queries(Later later, int queries, int keys, int bytesOfKeys) {
         this.later = later;
-        names = new byte[PaddedName.BLOCK_BYTES * (queries + 1)];
-        nameStarts = new int[queries];
-        nameLengths = new short[queries];
-        endKeys = new int[queries];
-        minVersions = new long[queries];
-        paid = new boolean[queries];
-        verdicts = new byte[queries];
-        versions = new long[queries];
-        stale = new boolean[queries];
-        shapes = new Shape[queries];
-        tenants = new int[queries];
+        all = new Query[queries + 1];
         keyBytes = new byte[bytesOfKeys + SLACK];
         keyEnds = new int[keys];
         queryOfKey = new int[keys];
@@ -148,62 +113,47 @@ public final class Queries {
         for (int key = 0; key < keys.count(); key++) {
             addKey(keys.bytes(), keys.start(key), keys.length(key));
         }
-        paid[query] = lookup.isPaid();
+        all[query].isPaid = lookup.isPaid();
         return query;
     }
 
     /** Begins a query of {@code tenant/table}, as it was sent, and returns its number. */
     public int begin(byte[] text, int from, int sentLength, long minVersion) {
-        return begin(writeName(text, from, sentLength), minVersion);
+        named(text, from, sentLength).begin(keyCount, minVersion);
+        return count++;
     }
 
     /** The same, unless the last query has that name and that least version. Returns whether it has begun one. */
     public boolean beginUnlessLast(byte[] text, int from, int sentLength, long minVersion) {
-        int length = writeName(text, from, sentLength);
-        boolean isNew = !isLast(length, minVersion);
-        if (isNew) {
-            begin(length, minVersion);
+        Query next = named(text, from, sentLength);
+        if (isLast(next, minVersion)) {
+            return false;
         }
-        return isNew;
+        next.begin(keyCount, minVersion);
+        count++;
+        return true;
     }
 
     /** Whether the last query has a name of that length, which stands at an offset of the text, and that least version. */
     public boolean isLast(byte[] text, int from, int length, long minVersion) {
-        return isLast(writeName(text, from, length), minVersion);
+        return isLast(named(text, from, length), minVersion);
     }
 
-    /** Behind the others, without counting it among them. Returns its length. */
-    private int writeName(byte[] text, int from, int sentLength) {
-        int length = Math.min(sentLength, MOST_NAME_BYTES);
-        if (namesEnd + PaddedName.bytesFor(length) > names.length) {
-            names = Arrays.copyOf(names, 2 * namesEnd + PaddedName.bytesFor(length));
-        }
-        PaddedName.write(text, from, length, names, namesEnd);
-        return length;
+    /** The one behind the others, with that name. It doesn't count among them yet. */
+    private Query named(byte[] text, int from, int sentLength) {
+        Query next = count < all.length && all[count] != null ? all[count] : newQuery();
+        next.setName(text, from, Math.min(sentLength, MOST_NAME_BYTES));
+        return next;
     }
 
-    private boolean isLast(int length, long minVersion) {
-        int last = count - 1;
-        return last >= 0
-                && PaddedName.areEqual(names, nameStarts[last], names, namesEnd, length)
-                && nameLengths[last] == length
-                && minVersions[last] == minVersion;
+    private Query newQuery() {
+        all = count < all.length ? all : Arrays.copyOf(all, 2 * count + 1);
+        all[count] = new Query();
+        return all[count];
     }
 
-    private int begin(int nameLength, long minVersion) {
-        int query = count;
-        if (query == endKeys.length) {
-            growQueries(2 * query + 1);
-        }
-        nameStarts[query] = namesEnd;
-        nameLengths[query] = (short) nameLength;
-        namesEnd += PaddedName.bytesFor(nameLength);
-        endKeys[query] = keyCount;
-        minVersions[query] = minVersion;
-        paid[query] = false;
-        verdicts[query] = 0;
-        count = query + 1;
-        return query;
+    private boolean isLast(Query next, long minVersion) {
+        return count > 0 && next.hasNameOf(all[count - 1]) && all[count - 1].minVersion == minVersion;
     }
 
     /** To the last query. A key that is too long for any row to have goes in as the empty one, which none has either. */
@@ -218,7 +168,7 @@ public final class Queries {
         keyEnds[key] = start + length;
         queryOfKey[key] = count - 1;
         keyCount = key + 1;
-        endKeys[count - 1] = key + 1;
+        all[count - 1].endKey = key + 1;
     }
 
     /** Adds some keys of others, with what has been paid for them but nothing that was found. They keep what is coming if told to. */
@@ -226,8 +176,9 @@ public final class Queries {
         for (int key = firstKey; key < endKey; key++) {
             int of = others.queryOf(key);
             if (key == firstKey || of != others.queryOf(key - 1)) {
-                int query = begin(others.names, others.nameStart(of), others.nameLength(of), others.minVersion(of));
-                paid[query] = others.paid[of];
+                byte[] name = others.all[of].nameBytes();
+                int query = begin(name, 0, name.length, others.minVersion(of));
+                all[query].isPaid = others.isPaid(of);
                 CompletableFuture<Optional<Answer>> coming = keepsComing ? others.coming(of) : null;
                 if (coming != null) {
                     expect(query, coming);
@@ -242,16 +193,14 @@ public final class Queries {
     public void removeKeysFrom(int firstKey) {
         keyCount = firstKey;
         count = firstKey == 0 ? 0 : queryOfKey[firstKey - 1] + 1;
-        namesEnd = count == 0 ? 0 : nameStarts[count - 1] + PaddedName.bytesFor(nameLengths[count - 1]);
         if (count > 0) {
-            endKeys[count - 1] = firstKey;
+            all[count - 1].endKey = firstKey;
         }
     }
 
     public void clear() {
-        Arrays.fill(shapes, 0, count, null);
-        if (rare != null) {
-            Arrays.fill(rare, 0, count, null);
+        for (int query = 0; query < count; query++) {
+            all[query].end();
         }
         if (found.array().length > KEPT_ROW_BYTES) {
             found = new Found(0);
@@ -259,7 +208,6 @@ public final class Queries {
         found.truncate(0);
         shapeBytes = 0;
         spentBytes = 0;
-        namesEnd = 0;
         count = 0;
         keyCount = 0;
     }
@@ -268,20 +216,25 @@ public final class Queries {
         return count;
     }
 
+    /** It is another after {@link #clear}. */
+    public Query get(int query) {
+        return all[query];
+    }
+
     public int keyCount() {
         return keyCount;
     }
 
     public int firstKey(int query) {
-        return query == 0 ? 0 : endKeys[query - 1];
+        return all[query].firstKey;
     }
 
     public int endKey(int query) {
-        return endKeys[query];
+        return all[query].endKey;
     }
 
     public int keyCount(int query) {
-        return endKeys[query] - firstKey(query);
+        return all[query].endKey - all[query].firstKey;
     }
 
     public int queryOf(int key) {
@@ -289,20 +242,16 @@ public final class Queries {
     }
 
     public long minVersion(int query) {
-        return minVersions[query];
-    }
-
-    int nameStart(int query) {
-        return nameStarts[query];
+        return all[query].minVersion;
     }
 
     public int nameLength(int query) {
-        return nameLengths[query];
+        return all[query].nameLength();
     }
 
     /** It parses the name anew, and throws if no table can have that. */
     public TableName table(int query) {
-        return TableName.parse(new String(names, nameStart(query), nameLength(query), UTF_8));
+        return TableName.parse(new String(all[query].nameBytes(), UTF_8));
     }
 
     /** Null if no table can have its name. */
@@ -327,11 +276,6 @@ public final class Queries {
     /** How many more bytes of rows are light work. */
     int room() {
         return (int) Math.max(-1, Limits.LIGHT_BYTES - found.size() - shapeBytes - spentBytes);
-    }
-
-    /** Whether it has no verdict, and hasn't been charged. */
-    boolean isNew(int query) {
-        return verdicts[query] == 0 && !paid[query];
     }
 
     public int keyStart(int key) {
@@ -365,46 +309,58 @@ public final class Queries {
 
     /** Whether its keys have been charged to the tenant's rate, and counted. */
     public boolean isPaid(int query) {
-        return paid[query];
+        return all[query].isPaid;
     }
 
     void setPaid(int query, boolean isPaid) {
-        paid[query] = isPaid;
+        all[query].isPaid = isPaid;
     }
 
     public Verdict verdict(int query) {
-        return VERDICTS[verdicts[query]];
+        return all[query].verdict();
     }
 
     public boolean hasRows(int query) {
-        return verdicts[query] == Verdict.NOW.ordinal();
+        return all[query].hasRows();
     }
 
-    /** Whether it has its rows or its problem. */
+    /** The first such query between two numbers, or else the second. */
+    public int firstWithoutRows(int from, int to) {
+        Query[] own = all;
+        int query = from;
+        while (query < to && own[query].hasRows()) {
+            query++;
+        }
+        return query;
+    }
+
     public boolean isSettled(int query) {
-        return hasRows(query) || verdicts[query] >= Verdict.NO.ordinal();
+        return all[query].isSettled();
     }
 
-    /** The {@linkplain almanac.engine.tenant.Rates#numberOf number} of its tenant, once it has a verdict. */
     public int tenant(int query) {
-        return tenants[query];
+        return all[query].tenant;
     }
 
     public long version(int query) {
-        return versions[query];
+        return all[query].version();
     }
 
     public boolean isStale(int query) {
-        return stale[query];
+        return all[query].isStale();
     }
 
     public Shape shape(int query) {
-        return requireNonNull(shapes[query]);
+        return all[query].shape();
     }
 
     /** The array in which its keys' spans lie. */
     public byte[] cells(int query) {
-        Rare own = rareOf(query);
+        return cells(all[query]);
+    }
+
+    public byte[] cells(Query query) {
+        Rare own = query.rare;
         return own == null || own.cells() == null ? found.array() : own.cells();
     }
 
@@ -423,7 +379,7 @@ public final class Queries {
     }
 
     public Problem problem(int query) {
-        return requireNonNull(requireNonNull(rareOf(query)).problem());
+        return requireNonNull(requireNonNull(all[query].rare).problem());
     }
 
     /**
@@ -431,7 +387,7 @@ public final class Queries {
      * key's is. It is empty if that came to nothing.
      */
     public @Nullable CompletableFuture<Optional<Answer>> coming(int query) {
-        Rare own = rareOf(query);
+        Rare own = all[query].rare;
         return own == null ? null : own.coming();
     }
 
@@ -471,70 +427,43 @@ public final class Queries {
         }
         int first = queries[0];
         Rows rows = new Rows(found.array(), spans).at(places);
-        return new Answer(versions[first], stale[first], copy, shape(first).schema, rows);
+        return new Answer(version(first), isStale(first), copy, shape(first).schema, rows);
     }
 
     /** Gives a query the rows of an answer, from one of its places on. They stay in their own array. */
     public void settle(int query, Answer answer, Shape shape, int firstPlace) {
         label(query, answer.version(), answer.stale(), shape);
         System.arraycopy(answer.rows().spans(), firstPlace, spans, firstKey(query), keyCount(query));
-        setRare(query, new Rare(null, answer.rows().bytes(), null));
+        all[query].rare = new Rare(null, answer.rows().bytes(), null);
     }
 
     public void refuse(int query, Problem problem, boolean hasNoTable) {
         decide(query, hasNoTable ? Verdict.NO_TABLE : Verdict.NO);
-        setRare(query, new Rare(problem, null, null));
+        all[query].rare = new Rare(problem, null, null);
     }
 
     /** For one whose cells are in {@link #found}. */
     void label(int query, long version, boolean isStale, Shape shape) {
-        decide(query, Verdict.NOW);
-        versions[query] = version;
-        stale[query] = isStale;
-        shapes[query] = shape;
+        all[query].label(version, isStale, shape);
     }
 
     void expect(int query, CompletableFuture<Optional<Answer>> coming) {
         decide(query, Verdict.LATER);
-        setRare(query, new Rare(null, null, coming));
+        all[query].rare = new Rare(null, null, coming);
     }
 
     /** A pass leaves a query alone that has been given a verdict before. */
     public void decide(int query, Verdict verdict) {
-        verdicts[query] = (byte) verdict.ordinal();
+        all[query].decide(verdict);
     }
 
     /** About the memory that it holds, but for the answers that have {@linkplain #settle settled} any. */
     public long heldBytes() {
-        return names.length
-                + (long) BYTES_PER_QUERY * endKeys.length
-                + keyBytes.length
-                + 2L * Long.BYTES * keyEnds.length
-                + found.array().length
-                + shapeBytes;
-    }
-
-    private @Nullable Rare rareOf(int query) {
-        return rare == null ? null : rare[query];
-    }
-
-    private void setRare(int query, Rare own) {
-        rare = rare != null ? rare : new Rare[endKeys.length];
-        rare[query] = own;
-    }
-
-    private void growQueries(int size) {
-        nameStarts = Arrays.copyOf(nameStarts, size);
-        nameLengths = Arrays.copyOf(nameLengths, size);
-        endKeys = Arrays.copyOf(endKeys, size);
-        minVersions = Arrays.copyOf(minVersions, size);
-        paid = Arrays.copyOf(paid, size);
-        verdicts = Arrays.copyOf(verdicts, size);
-        versions = Arrays.copyOf(versions, size);
-        stale = Arrays.copyOf(stale, size);
-        shapes = Arrays.copyOf(shapes, size);
-        tenants = Arrays.copyOf(tenants, size);
-        rare = rare == null ? null : Arrays.copyOf(rare, size);
+        long bytes = (long) Long.BYTES * all.length;
+        for (int query = 0; query < all.length && all[query] != null; query++) {
+            bytes += Query.BYTES + all[query].blockBytes();
+        }
+        return bytes + keyBytes.length + 2L * Long.BYTES * keyEnds.length + found.array().length + shapeBytes;
     }
 
     private void growKeys(int bytes) {

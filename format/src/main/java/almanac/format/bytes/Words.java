@@ -63,13 +63,33 @@ public final class Words {
         return (first | second) == 0;
     }
 
+    /** The last eight of some bytes, or all of them behind zeros. The array needs no room. */
+    public static long last(byte[] bytes, int from, int length) {
+        int end = from + length;
+        return end >= Long.BYTES
+                ? get(bytes, end - Long.BYTES) & ~firstBytes(Long.BYTES - length)
+                : lastAtStart(bytes, from, end);
+    }
+
+    private static long lastAtStart(byte[] bytes, int from, int end) {
+        long word = 0;
+        for (int at = from; at < end; at++) {
+            word = word >>> Byte.SIZE | (long) bytes[at] << (Long.SIZE - Byte.SIZE);
+        }
+        return word;
+    }
+
+    /** Sets the top bit of a word's first byte that has a value, and of none before it. */
+    public static long marks(long word, byte value) {
+        long difference = word ^ ONES * (value & 0xff);
+        return (difference - ONES) & ~difference & ONES << 7;
+    }
+
     /** The first place of a byte between two offsets, or else the second. */
     public static int indexOf(byte[] bytes, int from, int to, byte value) {
-        long repeated = ONES * (value & 0xff);
         int at = from;
         for (int last = Math.min(to, bytes.length - Long.BYTES); at < last; at += Long.BYTES) {
-            long difference = get(bytes, at) ^ repeated;
-            long marks = (difference - ONES) & ~difference & ONES << 7;
+            long marks = marks(get(bytes, at), value);
             if (marks != 0) {
                 return Math.min(to, at + (Long.numberOfTrailingZeros(marks) >>> 3));
             }

@@ -236,7 +236,7 @@ public final class KeyedFile {
             long value = search(heap, Span.start(bucket), Span.start(bucket) + Span.length(bucket), key, from, length);
             if (value != Span.ABSENT) {
                 int bytesOfValue = Span.length(value);
-                System.arraycopy(heap, Span.start(value), found.reserve(start + bytesOfValue), start, bytesOfValue);
+                Words.copy(heap, Span.start(value), found.reserve(start + bytesOfValue + Long.BYTES), start, bytesOfValue);
                 return Span.of(start, bytesOfValue);
             }
             return value;
@@ -360,6 +360,8 @@ public final class KeyedFile {
 
     /** Searches the records between two offsets, and returns the span of the key's value or {@link Span#ABSENT}. */
     public static long search(byte[] records, int from, int to, byte[] key, int keyOffset, int keyLength) {
+        // Keys of one length mostly differ near their ends.
+        long lastWord = Words.last(key, keyOffset, keyLength);
         int position = from;
         while (position < to) {
             int ownLength = records[position];
@@ -372,7 +374,10 @@ public final class KeyedFile {
                 valueLength = Span.length(second);
                 keyStart = Span.start(second);
             }
-            if (ownLength == keyLength && Words.areEqual(records, keyStart, key, keyOffset, keyLength)) {
+            if (ownLength == keyLength
+                    && Words.last(records, keyStart, keyLength) == lastWord
+                    && (keyLength <= Long.BYTES
+                            || Words.areEqual(records, keyStart, key, keyOffset, keyLength - Long.BYTES))) {
                 return Span.of(keyStart + ownLength, valueLength);
             }
             position = keyStart + ownLength + valueLength;

@@ -2,9 +2,7 @@ package almanac.format.view;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.format.bytes.Buffer;
 import almanac.format.bytes.Span;
-import almanac.format.bytes.Words;
 import almanac.format.keyed.EntryBytes;
 import almanac.format.keyed.FileLayout;
 import almanac.format.keyed.Found;
@@ -21,26 +19,35 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MixedProbe {
     private static final int LIKELY_PER_KEY = 3;
+    private static final byte[] NO_TEXT = {};
 
-    private final int[] numbers;
-    private final Buffer keys = new Buffer(64);
-    private final int[] keyStarts;
-    private final long[] hashes;
-    private final @Nullable KeyedFile[] bases;
+    /** One key. The probe uses the object again. */
+    private static final class Sought {
+        int number;
+        long hash;
+        byte[] text = NO_TEXT;
+        int from;
+        int length;
+
+        @Nullable
+        KeyedFile base;
+
+        /** The layers above its base, or null if they are known to lack it. */
+        OpenLayer @Nullable [] runs;
+
+        /** If it has a base, its entry in the index there, and the span of its bucket. */
+        int entry;
+
+        long bucket;
+    }
+
+    private final Sought[] keys;
     private int count;
-
-    /** For each key, the layers above its base, or null if they are known to lack it. */
-    private final OpenLayer[] @Nullable [] runs;
 
     /** The keys that have such layers. */
     private final int[] edited;
 
     private int editedCount;
-
-    /** For each key with a base, its entry in the index there, and the span of its bucket. */
-    private final int[] entries;
-
-    private final long[] buckets;
 
     /** The files of those layers whose {@linkplain OpenLayer#word words} the keys pass, as far as there is room, with the keys' hashes. */
     private final @Nullable KeyedFile[] likelyFiles;
@@ -55,25 +62,20 @@ public final class MixedProbe {
     private int loaded;
 
     public MixedProbe(int mostKeys) {
-        numbers = new int[mostKeys];
-        entries = new int[mostKeys];
-        keyStarts = new int[mostKeys + 1];
-        hashes = new long[mostKeys];
-        bases = new KeyedFile[mostKeys];
-        runs = new OpenLayer[mostKeys][];
+        keys = new Sought[mostKeys];
+        Arrays.setAll(keys, _ -> new Sought());
         edited = new int[mostKeys];
         likelyFiles = new KeyedFile[LIKELY_PER_KEY * mostKeys];
         likelyHashes = new long[likelyFiles.length];
-        buckets = new long[mostKeys];
         ahead = new Prefetch(2 * mostKeys);
     }
 
     /**
-     * Takes a key in its stored form, which it copies. Returns whether there is no room for another.
+     * Takes a key in its stored form, which must stay as it is until {@link #clear}.
      *
      * @param number where {@link #find} puts its span
      */
-    public boolean add(
+    public void add(
             int number,
             long hash,
             byte[] text,
@@ -81,18 +83,18 @@ public final class MixedProbe {
             int length,
             @Nullable KeyedFile base,
             OpenLayer @Nullable [] layers) {
-        int key = count++;
-        numbers[key] = number;
-        int start = keyStarts[key];
-        Words.copy(text, from, keys.reach(start + length + 2 * Long.BYTES), start, length);
-        keyStarts[key + 1] = start + length;
-        hashes[key] = hash;
-        bases[key] = base;
+        Sought key = keys[count];
+        key.number = number;
+        key.hash = hash;
+        key.text = text;
+        key.from = from;
+        key.length = length;
+        key.base = base;
         if (layers != null) {
-            runs[key] = layers;
-            edited[editedCount++] = key;
+            key.runs = layers;
+            edited[editedCount++] = count;
         }
-        return count == hashes.length;
+        count++;
     }
 
     public int count() {
@@ -101,7 +103,7 @@ public final class MixedProbe {
 
     /** The number of the key that came after so many others. */
     public int key(int place) {
-        return numbers[place];
+        return keys[place].number;
     }
 
     /**
@@ -112,31 +114,28 @@ public final class MixedProbe {
         loadFiles();
         loadIndexes();
         loadBuckets();
-        byte[] text = keys.bytes;
         int limit = found.size() + mostBytes;
-        for (int key = 0; key < count; key++) {
-            int from = keyStarts[key];
-            int length = keyStarts[key + 1] - from;
+        for (int place = 0; place < count; place++) {
+            Sought key = keys[place];
             int before = found.size();
-            spans[numbers[key]] = runs[key] == null
-                    ? found.keepUnder(Span.ABSENT, findInBase(key, text, from, length, found))
-                    : findInAll(key, text, from, length, found);
+            spans[key.number] =
+                    key.runs == null ? found.keepUnder(Span.ABSENT, findInBase(key, found)) : findInAll(key, found);
             if (found.size() > limit) {
                 found.truncate(before);
-                return key;
+                return place;
             }
         }
         return count;
     }
 
-    private long findInBase(int key, byte[] text, int from, int length, Found found) {
-        KeyedFile base = bases[key];
-        return base == null ? Span.ABSENT : base.findAt(entries[key], buckets[key], text, from, length, found);
+    private static long findInBase(Sought key, Found found) {
+        KeyedFile base = key.base;
+        return base == null ? Span.ABSENT : base.findAt(key.entry, key.bucket, key.text, key.from, key.length, found);
     }
 
-    private long findInAll(int key, byte[] text, int from, int length, Found found) {
-        long hash = hashes[key];
-        OpenLayer[] layers = requireNonNull(runs[key]);
+    private static long findInAll(Sought key, Found found) {
+        long hash = key.hash;
+        OpenLayer[] layers = requireNonNull(key.runs);
         long entry = Span.ABSENT;
         long mask = FileLayout.filterMask(hash);
         for (OpenLayer in : layers) {
@@ -145,7 +144,7 @@ public final class MixedProbe {
                 continue;
             }
             KeyedFile file = in.fileFor(hash);
-            long value = isWorthReading(file, hash) ? file.find(hash, text, from, length, found) : Span.ABSENT;
+            long value = isWorthReading(file, hash) ? file.find(hash, key.text, key.from, key.length, found) : Span.ABSENT;
             if (value == Span.ABSENT) {
                 continue;
             }
@@ -160,14 +159,17 @@ public final class MixedProbe {
             }
             entry = found.keep(value);
         }
-        return found.keepUnder(entry, findInBase(key, text, from, length, found));
+        return found.keepUnder(entry, findInBase(key, found));
     }
 
     /** Forgets the keys, and lets go of their files. */
     public void clear() {
-        Arrays.fill(bases, 0, count, null);
+        for (int place = 0; place < count; place++) {
+            keys[place].base = null;
+            keys[place].text = NO_TEXT;
+        }
         for (int at = 0; at < editedCount; at++) {
-            runs[edited[at]] = null;
+            keys[edited[at]].runs = null;
         }
         Arrays.fill(likelyFiles, 0, likelyCount, null);
         ahead.clear();
@@ -188,7 +190,7 @@ public final class MixedProbe {
             sum += last < 0 ? 0 : (int) (layers[0].word() + layers[last >> 1].word() + layers[last].word());
         }
         for (int key = 0; key < count; key++) {
-            KeyedFile base = bases[key];
+            KeyedFile base = keys[key].base;
             sum += base == null ? 0 : base.loadFields();
         }
         listLikelyFiles();
@@ -200,7 +202,7 @@ public final class MixedProbe {
 
     private void listLikelyFiles() {
         for (int at = 0; at < editedCount; at++) {
-            long hash = hashes[edited[at]];
+            long hash = keys[edited[at]].hash;
             long mask = FileLayout.filterMask(hash);
             for (OpenLayer layer : runsOf(at)) {
                 if (FileLayout.passes(mask, layer.word()) != 0 && likelyCount < likelyFiles.length) {
@@ -212,10 +214,11 @@ public final class MixedProbe {
     }
 
     private void loadIndexes() {
-        for (int key = 0; key < count; key++) {
-            KeyedFile base = bases[key];
+        for (int place = 0; place < count; place++) {
+            Sought key = keys[place];
+            KeyedFile base = key.base;
             if (base != null) {
-                entries[key] = base.expectIndex(hashes[key], ahead);
+                key.entry = base.expectIndex(key.hash, ahead);
             }
         }
         for (int at = 0; at < likelyCount; at++) {
@@ -230,10 +233,11 @@ public final class MixedProbe {
     }
 
     private void loadBuckets() {
-        for (int key = 0; key < count; key++) {
-            KeyedFile base = bases[key];
+        for (int place = 0; place < count; place++) {
+            Sought key = keys[place];
+            KeyedFile base = key.base;
             if (base != null) {
-                buckets[key] = base.expectBucket(entries[key], ahead);
+                key.bucket = base.expectBucket(key.entry, ahead);
             }
         }
         for (int at = 0; at < likelyCount; at++) {
@@ -255,6 +259,6 @@ public final class MixedProbe {
     }
 
     private OpenLayer[] runsOf(int place) {
-        return requireNonNull(runs[edited[place]]);
+        return requireNonNull(keys[edited[place]].runs);
     }
 }

@@ -24,23 +24,16 @@ public final class RowJson {
         ESCAPES['\\'] = new byte[] {'\\', '\\'};
     }
 
-    /** What stands before the first name, before any other, and between a name and its value. */
-    private static final int FIRST = '{' | '"' << 8;
-
-    private static final int NEXT = '"' | ',' << 8 | '"' << 16;
-    private static final int COLON = '"' | ':' << 8 | '"' << 16;
+    /** Such as {@code ","} before a name, and {@code ":"} behind it. */
     private static final int BYTES_PER_COLUMN = 6;
+
+    /** See {@link #prepare}. */
+    private static final int WORDS_PER_NAME = 3;
+
     private static final int SLACK = 2 * Long.BYTES;
 
     /** How far past its end a row may be written. */
     public static final int SPARE_BYTES = SLACK;
-
-    /** From {@code SLACK - n} on, the masks of two words for their first n bytes. */
-    private static final byte[] MASKS = new byte[2 * SLACK];
-
-    static {
-        Arrays.fill(MASKS, 0, SLACK, (byte) -1);
-    }
 
     private RowJson() {}
 
@@ -87,39 +80,81 @@ public final class RowJson {
                 || Span.start(span) + Span.length(span) + SLACK > cells.length) {
             return -1;
         }
-        byte[] names = shape.names;
-        int at = start - 1;
-        int name = 0;
+        long[] names = shape.jsonNames;
+        names = names != null ? names : prepare(shape);
+        int at = start;
         int cell = Span.start(span);
-        long odd = 0;
-        for (int column = 0; column < shape.columns; column++) {
-            if (column == 0) {
-                Words.setInt(target, start, FIRST);
-            } else {
-                Words.setInt(target, at, NEXT);
+        int name = 0;
+        do {
+            Words.set(target, at, names[name + 1]);
+            Words.set(target, at + Long.BYTES, names[name + 2]);
+            if (Span.length(names[name]) > SLACK) {
+                writeRest(names, names[name], target, at);
             }
-            int length = names[name];
-            Words.copy(names, name + 1, target, at + 3, length);
-            name += 1 + length;
-            Words.setInt(target, at + 3 + length, COLON);
-            at += BYTES_PER_COLUMN + length;
-            if (column == shape.keyIndex) {
-                odd |= copy(keys, keyStart, keyLength, target, at);
-                at += keyLength;
-            } else {
-                length = Words.number(cells, cell);
-                cell += Encoder.numberBytes(length);
-                odd |= copy(cells, cell, length, target, at);
-                cell += length;
-                at += length;
+            at += Span.length(names[name]);
+            byte[] text = keys;
+            int from = keyStart;
+            int length = keyLength;
+            if (name != WORDS_PER_NAME * shape.keyIndex) {
+                text = cells;
+                length = cells[cell];
+                from = cell + 1;
+                if (length < 0) {
+                    length = Words.number(cells, cell);
+                    from = cell + Encoder.numberBytes(length);
+                }
+                cell = from + length;
             }
-        }
+            if (!(length <= SLACK ? copyShort(text, from, length, target, at) : copyLong(text, from, length, target, at))) {
+                return -1;
+            }
+            at += length;
+            name += WORDS_PER_NAME;
+        } while (name < WORDS_PER_NAME * shape.columns);
         target[at] = '"';
-        return odd == 0 ? at + 1 : -1;
+        return at + 1;
     }
 
-    /** Returns 0 unless the text needs an escape. */
-    private static long copy(byte[] text, int from, int length, byte[] target, int to) {
+    /**
+     * Gives the shape what stands between one value and the next. For each column that is a span, and the text's first two words. The span
+     * has the text's length, and the place of its other words.
+     */
+    private static long[] prepare(Shape shape) {
+        long[] words = new long[WORDS_PER_NAME * shape.columns + shape.namesBytes / Long.BYTES];
+        int free = WORDS_PER_NAME * shape.columns;
+        for (int column = 0; column < shape.columns; column++) {
+            byte[] text = ((column == 0 ? "{\"" : "\",\"") + shape.schema.columns().get(column) + "\":\"").getBytes(UTF_8);
+            byte[] padded = Arrays.copyOf(text, text.length + SLACK);
+            words[WORDS_PER_NAME * column] = Span.of(free, text.length);
+            words[WORDS_PER_NAME * column + 1] = Words.get(padded, 0);
+            words[WORDS_PER_NAME * column + 2] = Words.get(padded, Long.BYTES);
+            for (int at = SLACK; at < text.length; at += Long.BYTES) {
+                words[free++] = Words.get(padded, at);
+            }
+        }
+        long[] names = Arrays.copyOf(words, free);
+        shape.jsonNames = names;
+        return names;
+    }
+
+    private static void writeRest(long[] names, long span, byte[] target, int start) {
+        for (int at = SLACK, word = Span.start(span); at < Span.length(span); at += Long.BYTES) {
+            Words.set(target, start + at, names[word++]);
+        }
+    }
+
+    /** For up to two words. False if the text needs an escape. */
+    private static boolean copyShort(byte[] text, int from, int length, byte[] target, int to) {
+        long first = Words.get(text, from);
+        long second = Words.get(text, from + Long.BYTES);
+        Words.set(target, to, first);
+        Words.set(target, to + Long.BYTES, second);
+        int plainBits = Long.numberOfTrailingZeros(toEscape(first));
+        plainBits += Long.numberOfTrailingZeros(toEscape(second)) & -(plainBits >>> 6);
+        return plainBits >>> 3 >= length;
+    }
+
+    private static boolean copyLong(byte[] text, int from, int length, byte[] target, int to) {
         long odd = 0;
         int done = 0;
         for (; length - done > SLACK; done += Long.BYTES) {
@@ -127,14 +162,7 @@ public final class RowJson {
             Words.set(target, to + done, word);
             odd |= toEscape(word);
         }
-        long first = Words.get(text, from + done);
-        long second = Words.get(text, from + done + Long.BYTES);
-        Words.set(target, to + done, first);
-        Words.set(target, to + done + Long.BYTES, second);
-        int mask = SLACK - (length - done);
-        return odd
-                | (toEscape(first) & Words.get(MASKS, mask))
-                | (toEscape(second) & Words.get(MASKS, mask + Long.BYTES));
+        return copyShort(text, from + done, length - done, target, to + done) && odd == 0;
     }
 
     private static void escape(Encoder out, byte[] text, long span) {
@@ -183,9 +211,8 @@ public final class RowJson {
 
     /** Sets the top bit of the first byte that is a control character, a quote or a backslash, and of none before it. */
     private static long toEscape(long word) {
-        long below = (word - ' ' * Words.ONES)
-                | ((word ^ '"' * Words.ONES) - Words.ONES)
-                | ((word ^ '\\' * Words.ONES) - Words.ONES);
+        // With one bit turned over, the quote comes right behind the control characters.
+        long below = ((word ^ 2 * Words.ONES) - '!' * Words.ONES) | ((word ^ '\\' * Words.ONES) - Words.ONES);
         return below & ~word & (Words.ONES << 7);
     }
 }

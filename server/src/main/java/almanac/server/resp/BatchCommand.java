@@ -8,6 +8,7 @@ import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Pass;
 import almanac.engine.lookup.Queries;
+import almanac.engine.lookup.Query;
 import almanac.engine.tenant.Grant;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
@@ -168,25 +169,26 @@ final class BatchCommand {
         }
     }
 
-    private void writeRows(int query) {
-        Shape shape = queries.shape(query);
-        boolean withColumns = digests[query] != shape.digest();
+    private void writeRows(int number) {
+        Query query = queries.get(number);
+        Shape shape = query.shape();
+        boolean withColumns = digests[number] != shape.digest();
         if (withColumns && reply.size() > Limits.LIGHT_BYTES) {
             // The pass counts a table's columns once at most, however many queries want them.
-            pass.takeBack(queries, query);
+            pass.takeBack(queries, number);
             reply.number(LATER);
             return;
         }
         byte[] bytes = reply.reserve(RESULT_BYTES).array();
-        bytes[reply.size()] = (byte) (ROWS | (queries.isStale(query) ? STALE : 0) | (withColumns ? WITH_COLUMNS : 0));
-        reply.cutTo(Encoder.putNumber(bytes, reply.size() + 1, queries.version(query)));
+        bytes[reply.size()] = (byte) (ROWS | (query.isStale() ? STALE : 0) | (withColumns ? WITH_COLUMNS : 0));
+        reply.cutTo(Encoder.putNumber(bytes, reply.size() + 1, query.version()));
         if (withColumns) {
             reply.word(shape.digest()).number(shape.keyIndex + 1L).number(shape.columns);
             reply.raw(shape.names, 0, shape.namesBytes);
         }
         byte[] cells = queries.cells(query);
         int found = 0;
-        for (int key = queries.firstKey(query); key < queries.endKey(query); key++) {
+        for (int key = query.firstKey(); key < query.endKey(); key++) {
             long span = queries.span(key);
             // An absent row has the length -1.
             int length = Math.max(0, Span.length(span));
@@ -196,6 +198,6 @@ final class BatchCommand {
             reply.cutTo(at + length);
             found += (int) (~span >>> 63);
         }
-        meter.keys(queries.tenant(query), queries.keyCount(query), found);
+        meter.keys(query.tenant(), query.endKey() - query.firstKey(), found);
     }
 }

@@ -1,6 +1,7 @@
 package almanac.server.resp;
 
 import almanac.engine.lookup.Queries;
+import almanac.engine.lookup.Query;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,16 @@ final class Meter {
         page[placeOf(tenant) + MISSES] += asked - found;
     }
 
+    /** For the keys between two numbers, which are settled. The loop is short enough for its cache misses to overlap. */
+    void keys(Queries queries, int firstKey, int endKey) {
+        for (int key = firstKey, number = queries.queryOf(firstKey); key < endKey; number++) {
+            Query query = queries.get(number);
+            int end = Math.min(endKey, query.endKey());
+            keys(query.tenant(), end - key, query.hasRows() ? queries.countFound(key, end) : 0);
+            key = end;
+        }
+    }
+
     /** Any thread. */
     void addTo(long[] counts, int tenant) {
         long[] @Nullable [] all = pages;
@@ -69,12 +80,14 @@ final class Meter {
         int number = tenant / TENANTS_PER_PAGE;
         long[] @Nullable [] all = pages;
         long[] page = number < all.length ? all[number] : null;
-        if (page == null) {
-            page = new long[TENANTS_PER_PAGE * COUNTS];
-            all = Arrays.copyOf(all, Math.max(all.length, number + 1));
-            all[number] = page;
-            pages = all;
-        }
+        return page != null ? page : newPage(number);
+    }
+
+    private long[] newPage(int number) {
+        long[] page = new long[TENANTS_PER_PAGE * COUNTS];
+        long[] @Nullable [] all = Arrays.copyOf(pages, Math.max(pages.length, number + 1));
+        all[number] = page;
+        pages = all;
         return page;
     }
 

@@ -106,7 +106,7 @@ final class ReadParser {
         for (int key = 1; key < end; key++) {
             int from = command.start(key);
             int to = from + command.length(key);
-            int colon = Words.indexOf(text, Words.indexOf(text, from, to, (byte) '/'), to, (byte) ':');
+            int colon = endOfName(text, from, to);
             if (colon == to) {
                 throw ErrorCode.INVALID_REQUEST.because(
                         "The key " + Problem.quote(command.text(key)) + " names no table. Write tenant/table:key.");
@@ -116,6 +116,23 @@ final class ReadParser {
             }
             queries.addKey(text, colon + 1, to - colon - 1);
         }
+    }
+
+    /** Where the first colon behind the first slash is, or else {@code to}. It is mostly the first of all, which takes one search. */
+    private static int endOfName(byte[] text, int from, int to) {
+        long slashes = 0;
+        for (int at = from; at < to && at <= text.length - Long.BYTES; at += Long.BYTES) {
+            long word = Words.get(text, at);
+            long colons = Words.marks(word, (byte) ':');
+            slashes |= Words.marks(word, (byte) '/') & (colons ^ (colons - 1));
+            if (colons != 0) {
+                if (slashes == 0) {
+                    break;
+                }
+                return Math.min(to, at + (Long.numberOfTrailingZeros(colons) >>> 3));
+            }
+        }
+        return Words.indexOf(text, Words.indexOf(text, from, to, (byte) '/'), to, (byte) ':');
     }
 
     private static List<String> fields(RespParser command) {

@@ -4,6 +4,7 @@ import almanac.engine.copy.Shape;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Queries;
 import almanac.engine.lookup.Queries.Verdict;
+import almanac.engine.lookup.Query;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
 import almanac.format.bytes.Words;
@@ -103,18 +104,15 @@ final class ReadReplies {
                     .refused(queries.problem(failed).code());
             return;
         }
-        for (int key = read.firstKey(); key < read.endKey(); query++) {
-            int end = Math.min(read.endKey(), queries.endKey(query));
-            meter.keys(queries.tenant(query), end - key, queries.hasRows(query) ? queries.countFound(key, end) : 0);
-            key = end;
-        }
+        meter.keys(queries, read.firstKey(), read.endKey());
     }
 
     /** To Redis's own commands a missing table is a missing row. */
     private static int failedQuery(Reads reads, Read read) {
-        for (int query = reads.firstQuery(read), end = reads.endQuery(read); query < end; query++) {
-            if (!reads.queries.hasRows(query)
-                    && (read.form() == Form.LOOKUP || reads.queries.verdict(query) != Verdict.NO_TABLE)) {
+        Queries queries = reads.queries;
+        int end = reads.endQuery(read);
+        for (int query = queries.firstWithoutRows(reads.firstQuery(read), end); query < end; query++) {
+            if (!queries.hasRows(query) && (read.form() == Form.LOOKUP || queries.verdict(query) != Verdict.NO_TABLE)) {
                 return query;
             }
         }
@@ -189,8 +187,8 @@ final class ReadReplies {
         int key = read.firstKey() + firstItem;
         int start = queries.keyStart(key);
         do {
-            int query = queries.queryOf(key);
-            if (spans[key] == Span.ABSENT || !queries.hasRows(query)) {
+            Query query = queries.get(queries.queryOf(key));
+            if (spans[key] == Span.ABSENT || !query.hasRows()) {
                 out.nil(read.resp3());
             } else {
                 json(queries, query, keys, start, keyEnds[key] - start, spans[key]);
@@ -200,21 +198,21 @@ final class ReadReplies {
         return key - read.firstKey();
     }
 
-    private void json(Queries queries, int query, byte[] keys, int keyStart, int keyLength, long span) {
-        Shape shape = queries.shape(query);
+    private void json(Queries queries, Query query, byte[] keys, int keyStart, int keyLength, long span) {
+        Shape shape = query.shape();
         byte[] cells = queries.cells(query);
-        long version = queries.version(query);
+        long version = query.version();
         int bytes = RowJson.plainBytes(shape, keyLength, span) + Labels.jsonBytes(version);
         int start = out.beginBulk(bytes, RowJson.SPARE_BYTES + Labels.JSON_BYTES);
         int end = RowJson.beginIfPlain(out.array(), start, shape, keys, keyStart, keyLength, cells, span);
         if (end >= 0) {
-            out.endBulk(start, bytes, Labels.endJson(out.array(), end, shape, version, queries.isStale(query)) - start);
+            out.endBulk(start, bytes, Labels.endJson(out.array(), end, shape, version, query.isStale()) - start);
             return;
         }
         Encoder row = new Encoder(bytes);
         RowJson.begin(row, shape, keys, keyStart, keyLength, cells, span);
         row.reserve(Labels.JSON_BYTES);
-        out.bulk(row.array(), 0, Labels.endJson(row.array(), row.size(), shape, version, queries.isStale(query)));
+        out.bulk(row.array(), 0, Labels.endJson(row.array(), row.size(), shape, version, query.isStale()));
     }
 
     private void map(Queries queries, int key, boolean resp3) {

@@ -55,7 +55,8 @@ final class Reads {
     }
 
     boolean isSettled(Read read) {
-        for (int query = firstQuery(read), end = endQuery(read); query < end; query++) {
+        int end = endQuery(read);
+        for (int query = queries.firstWithoutRows(firstQuery(read), end); query < end; query++) {
             if (!queries.isSettled(query)) {
                 return false;
             }

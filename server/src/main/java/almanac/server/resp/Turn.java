@@ -135,7 +135,9 @@ final class Turn {
         if (!gathered.commands.isEmpty()) {
             gathered.queries.setLater(gathered.commands.size() > 1 ? Later.GATHERED : Later.SUBMITTED);
             pass.answer(gathered.queries);
-            meter.load(gathered.queries);
+            if (gathered.commands.size() > 1) {
+                meter.load(gathered.queries);
+            }
             long nowNanos = System.nanoTime();
             for (int command = 0; command < gathered.commands.size(); ) {
                 Read read = gathered.commands.get(command);
