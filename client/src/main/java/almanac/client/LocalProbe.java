@@ -171,7 +171,8 @@ final class LocalProbe {
     private long findWider(LocalImage image, byte[] missed, int slot) {
         byte[] key = missed;
         long cells = Segment.NO_CELLS;
-        while (cells == Segment.NO_CELLS && (key = image.shape.nextKey(Objects.requireNonNull(asked[slot]), key)) != null) {
+        while (cells == Segment.NO_CELLS
+                && (key = image.shape.nextKey(Objects.requireNonNull(asked[slot]), key)) != null) {
             long hash = image.hash(key);
             segments[slot] = image.segmentOf(hash);
             cells = Segment.find(segments[slot], Segment.entryOf(segments[slot], hash), key, 0, key.length);

@@ -58,7 +58,8 @@ final class PlanTables {
         }
         if (steps.get(step).tenant() == null) {
             // A copy that nothing else names lies beside its entry, also after a collection.
-            byTenant.computeIfAbsent(String.valueOf(table.name.tenant().toCharArray()), unused -> shared.clone())[step] = table;
+            byTenant.computeIfAbsent(String.valueOf(table.name.tenant().toCharArray()), unused -> shared.clone())[
+                    step] = table;
         } else {
             shared[step] = table;
             of(tenant)[step] = table;

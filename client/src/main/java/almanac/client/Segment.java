@@ -164,7 +164,8 @@ final class Segment {
                 cells = cellsAt(segment, at);
                 cellsLength = endOf(segment, at) - cells;
             }
-            long difference = ((long) BinaryReader.LONGS.get(segment, cells - Long.BYTES) >>> unused ^ last) | (ownLength ^ keyLength);
+            long difference = ((long) BinaryReader.LONGS.get(segment, cells - Long.BYTES) >>> unused ^ last)
+                    | (ownLength ^ keyLength);
             if (difference == 0
                     && (keyLength <= Long.BYTES
                             || Arrays.equals(segment, cells - keyLength, cells, key, keyAt, keyAt + keyLength))) {

@@ -236,7 +236,8 @@ public final class KeyedFile {
             long value = search(heap, Span.start(bucket), Span.start(bucket) + Span.length(bucket), key, from, length);
             if (value != Span.ABSENT) {
                 int bytesOfValue = Span.length(value);
-                Words.copy(heap, Span.start(value), found.reserve(start + bytesOfValue + Long.BYTES), start, bytesOfValue);
+                Words.copy(
+                        heap, Span.start(value), found.reserve(start + bytesOfValue + Long.BYTES), start, bytesOfValue);
                 return Span.of(start, bytesOfValue);
             }
             return value;

@@ -144,7 +144,8 @@ public final class MixedProbe {
                 continue;
             }
             KeyedFile file = in.fileFor(hash);
-            long value = isWorthReading(file, hash) ? file.find(hash, key.text, key.from, key.length, found) : Span.ABSENT;
+            long value =
+                    isWorthReading(file, hash) ? file.find(hash, key.text, key.from, key.length, found) : Span.ABSENT;
             if (value == Span.ABSENT) {
                 continue;
             }

@@ -105,7 +105,9 @@ public final class RowJson {
                 }
                 cell = from + length;
             }
-            if (!(length <= SLACK ? copyShort(text, from, length, target, at) : copyLong(text, from, length, target, at))) {
+            if (!(length <= SLACK
+                    ? copyShort(text, from, length, target, at)
+                    : copyLong(text, from, length, target, at))) {
                 return -1;
             }
             at += length;
@@ -123,7 +125,8 @@ public final class RowJson {
         long[] words = new long[WORDS_PER_NAME * shape.columns + shape.namesBytes / Long.BYTES];
         int free = WORDS_PER_NAME * shape.columns;
         for (int column = 0; column < shape.columns; column++) {
-            byte[] text = ((column == 0 ? "{\"" : "\",\"") + shape.schema.columns().get(column) + "\":\"").getBytes(UTF_8);
+            byte[] text =
+                    ((column == 0 ? "{\"" : "\",\"") + shape.schema.columns().get(column) + "\":\"").getBytes(UTF_8);
             byte[] padded = Arrays.copyOf(text, text.length + SLACK);
             words[WORDS_PER_NAME * column] = Span.of(free, text.length);
             words[WORDS_PER_NAME * column + 1] = Words.get(padded, 0);

@@ -41,6 +41,21 @@ class RowJsonTest {
         }
     }
 
+    @Test
+    void namesOfAnyLengthReadBackWhereverTheKeyIs() {
+        for (int length = 1; length < 140; length++) {
+            Schema schema = new Schema(List.of("a".repeat(length), "é".repeat(length / 2 + 1), "c"), length % 3);
+            List<String> cells = List.of("x".repeat(length), "y");
+            byte[] stored = Cells.encode(cells);
+            Rows rows = new Rows(Arrays.copyOf(stored, stored.length + 16), new long[] {Span.of(0, stored.length)});
+            Encoder out = new Encoder(0);
+
+            RowJson.write(out, new Shape(schema), new Keys(Arrays.copyOf(new byte[] {'k'}, 17), new int[] {1}), rows, 0);
+
+            assertThat(StrictJson.parse(out.toBytes())).isEqualTo(schema.named("k", cells));
+        }
+    }
+
     private static String text(Random random, int longest) {
         StringBuilder text = new StringBuilder();
         for (int left = random.nextInt(longest); left > 0; left--) {
