@@ -52,7 +52,7 @@ final class Editor {
                 engine -> engine.tables().create(ask.table(), ask.caller, keys.ofNewTable(shape.key()), columns));
     }
 
-    private void configure(Ledger ledger) {
+    void configure(Ledger ledger) {
         int copies = dice.oneOf(1, 2, 3, 3, 5);
         boolean overwrite = dice.chance(0.2);
         // No story lasts an hour, so that no agreement's age is in doubt. The short merge_hours are 1.8 and 7.2

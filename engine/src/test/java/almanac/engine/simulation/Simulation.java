@@ -50,7 +50,7 @@ final class Simulation {
         this.work = new Workload(cluster, hasFaults, isNightly, hasFeeds, tally);
     }
 
-    /** Returns the hash of the trace, and adds to the tally of what the clients met. One seed in eight has no faults, one in three a bucket, and one in five nightly files. */
+    /** Returns the hash of the trace, and adds to the tally of what the clients met. One seed in eight has no faults, one in three a bucket, one in four rival reviews, and one in five nightly files. */
     static long run(long seed, Map<String, Integer> tally) {
         return run(seed, StoryKeys.PLAIN, tally);
     }
@@ -58,8 +58,19 @@ final class Simulation {
     static long run(long seed, StoryKeys keys, Map<String, Integer> tally) {
         return World.run(seed, outside -> {
             outside.world.keys = keys;
-            new Simulation(outside, seed % 8 != 0, seed % 3 == 0, seed % 5 == 2, false, tally).play();
+            Simulation story = new Simulation(outside, seed % 8 != 0, seed % 3 == 0, seed % 5 == 2, false, tally);
+            if (seed % 4 == 0 && keys == StoryKeys.PLAIN) {
+                story.addRivalReviews();
+            }
+            story.play();
         });
+    }
+
+    /** Few other stories have a review that a replace overtakes, or a limit on changes that a file meets. */
+    private void addRivalReviews() {
+        work.reviewedShare = 0.5;
+        keepBusy(2, 2000, new Uploader(work)::sendNightlyFile);
+        keepBusy(1, 4000, () -> new Editor(work).configure(work.anyTable()));
     }
 
     /** Such a story with one more client, which purges. Every other one has nightly files. */

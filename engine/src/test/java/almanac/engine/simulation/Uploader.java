@@ -66,14 +66,24 @@ final class Uploader {
         send(ledger, replace);
     }
 
+    /** In one request, so that it adds no uploads that are left open. */
+    void sendNightlyFile() {
+        Ledger ledger = work.anyTable();
+        send(ledger, new NightlyFiles(work).next(ledger), 1);
+    }
+
     void sendOldFile() {
         Ledger ledger = work.anyTable();
         send(ledger, work.anyOldFile(ledger));
     }
 
     private void send(Ledger ledger, Intent.Replace replace) {
+        send(ledger, replace, 0.5);
+    }
+
+    private void send(Ledger ledger, Intent.Replace replace, double chanceOfOneRequest) {
         Ask ask = work.auditor.ask(ledger, replace);
-        UploadResult result = dice.chance(0.5) ? inOneRequest(ask, replace) : inParts(ask, replace);
+        UploadResult result = dice.chance(chanceOfOneRequest) ? inOneRequest(ask, replace) : inParts(ask, replace);
         if (result != null && result.inReview()) {
             if (dice.chance(0.3)) {
                 checkReport(ask, result);

@@ -44,6 +44,9 @@ final class Workload {
 
     final int keys;
 
+    /** Of the replaces. */
+    double reviewedShare = 0.25;
+
     private final Map<TableName, Ask> recentAsks = new HashMap<>();
     private int uniques;
 
@@ -181,7 +184,7 @@ final class Workload {
     }
 
     RuleOptions maybeReviewed(RuleOptions ofReplace) {
-        return dice.chance(0.25) ? ofReplace.reviewed() : ofReplace;
+        return dice.chance(reviewedShare) ? ofReplace.reviewed() : ofReplace;
     }
 
     /** Some keys, with the previous file's rows, the table's or new ones. */
