@@ -70,7 +70,7 @@ These small costs were taken out. None was timed alone.
 The start is bound by the processor, and nearly half of that is the JVM's own work. An empty cluster of ten nodes takes 51 core-seconds, and was ready after 7 s here. So no change to the copies alone would reach 5 s on one machine.
 On separate machines the path is serial: about 1.3 s to listen, 4.5 for the map and 5.5 for the copies. Two designs are left, and neither was built.
 
-- Build whole batches of copies on the workers, and only publish them on the engine's thread. By the profile, that saves about 2.4 s where cores are free.
+- Build whole batches of copies on the workers, and only publish them on the engine's thread. By the profile, that saves about 2.4 s where cores are free. [A later profile](http-surges.md#a-start-after-a-blackout) puts it at about 1 s.
 - Note in the pledge how much of the log is committed, so that a pointer node applies it once and writes none of it anew. That saves about 1.5 s, and touches invariant 8.
 
 Not tried: a blackout under load when most copies are on the shelf. Waking them takes a task each, so it may behave like the patch above.

@@ -3,7 +3,7 @@
 A model designed, built and measured this. Seven others were using the machine, and the same closed loop gave anything from 0.9 to 2.3 million keys a second within an hour.
 Each figure is one run. They show which design collapses, and little about a few percent.
 
-[surges.md](surges.md) has later figures, and changes when refusing begins and when the window widens.
+[surges.md](surges.md) has later figures, and changes when refusing begins and when the window widens. [http-surges.md](http-surges.md) takes lookups over HTTP out of the fair queue.
 
 It replaces the window of [fairness.md](fairness.md), the queue of [admission.md](admission.md), and the limit of [slow-nodes.md](slow-nodes.md#clients-that-resend-without-a-bound).
 [The engine's notes](../engine/README.md#overload) have the rules as they are.

@@ -1,6 +1,7 @@
 # Why surges missed their targets
 
 A model traced and changed this, and wrote this file. Eight others shared the machine, whose load was between 25 and 150. Each figure is one run unless it says otherwise.
+[http-surges.md](http-surges.md) has since replaced the design for lookups over HTTP.
 It follows [one-admission.md](one-admission.md). The two traces are in [experiments/overload](../experiments/overload), and apply to 7d3d92c4.
 
 ## Cold code is no surge
