@@ -30,10 +30,15 @@ def took(t, rows, reply):
     t.took(rows, reply | {'version': t.version + 1})
 
 
+def check_report(t):
+    listed = [e for e in t.listing(f'/uploads/{t.upload}/edits', 'edits') if e['kind'] == 'kept_merged']
+    t.same('kept merges', {e['key']: (e['after']['a'], e['after']['b']) for e in listed}, t.standing)
+
+
 def upload_at(node, approver, tag):
     """A new file, a nightly one and a review, each under edits."""
     for t in (large, sharded):
-        rows = t.whole(tag); took(t, rows, race(t, rows, node)); t.check_some(f'{tag} whole')
+        rows = t.whole(tag); took(t, rows, race(t, rows, node)); t.check_some(f'{tag} whole'); check_report(t)
         t.merge(stands=True)
         rows = t.nightly(tag + 'n'); reply = race(t, rows, node); took(t, rows, reply); t.check_some(f'{tag} nightly')
         count('nightly files with a count of changes', 'changed' in reply)
@@ -69,7 +74,7 @@ try:
     rows = large.nightly('Dn'); took(large, rows, race(large, rows, None)); large.check_some('all new')
     rows = sharded.whole('D'); review = race(sharded, rows, None, '/replace?review=true')
     with Editing(small, large, sharded): cli(old, 'cluster', 'upgrade', '--dir', home); log(builds())
-    took(sharded, rows, sharded.write('POST', f'/uploads/{review["upload"]}/approve'))
+    took(sharded, rows, sharded.write('POST', f'/uploads/{review["upload"]}/approve')); check_report(sharded)
     reply = large.write('POST', f'/uploads/{large.upload}/undo'); large.file = large.previous; large.saved(reply)
     for t in (small, large, sharded): t.check('rolled back')
     small.check_past('rolled back', 50)
