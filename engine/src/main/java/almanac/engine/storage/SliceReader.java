@@ -16,8 +16,6 @@ import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
 import almanac.format.keyed.ValueAt;
 import almanac.format.keyed.Values;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -211,17 +209,11 @@ public final class SliceReader {
         int words = layout.filterSlot(keys.hash(piece.to() - 1)) - first + 1;
         byte[] slots = scheduler.await(
                 files.range(piece.file(), layout.filterOffset(first), words * FileLayout.FILTER_SLOT_BYTES, lane));
-        return compute(() -> {
-            ByteBuffer filter = ByteBuffer.wrap(
-                            StoredFiles.checked(piece.file(), () -> layout.checkFilter(first, slots)))
-                    .order(ByteOrder.LITTLE_ENDIAN);
-            return IntStream.range(piece.from(), piece.to())
-                    .filter(index -> {
-                        long word = filter.getLong((layout.filterSlot(keys.hash(index)) - first) * Long.BYTES);
-                        return (FileLayout.filterMask(keys.hash(index)) & ~word) == 0;
-                    })
-                    .toArray();
-        });
+        return compute(() -> StoredFiles.checked(
+                piece.file(),
+                () -> IntStream.range(piece.from(), piece.to())
+                        .filter(index -> layout.mayHave(keys.hash(index), first, slots))
+                        .toArray()));
     }
 
     private void findEach(List<Layer> stack, KeyBatch keys, Values values, IntConsumer meter) {

@@ -205,6 +205,15 @@ public final class FileLayout {
         return words;
     }
 
+    /** Whether a hash passes the filter, given some consecutive slots. It checks only the one that it reads. */
+    public boolean mayHave(long hash, int firstSlot, byte[] slots) {
+        int slot = filterSlot(hash);
+        int at = (slot - firstSlot) * FILTER_SLOT_BYTES;
+        long word = (long) LONGS.get(slots, at);
+        checkWord(filterOffset(slot), word, (int) INTS.get(slots, at + Long.BYTES));
+        return passes(filterMask(hash), word) != 0;
+    }
+
     void checkWord(int offset, long word, int check) {
         if (check != wordCheck(offset, word)) {
             throw damage("a filter word");
