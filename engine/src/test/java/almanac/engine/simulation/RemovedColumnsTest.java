@@ -115,6 +115,22 @@ class RemovedColumnsTest {
         });
     }
 
+    /** The merge's row has an empty cell there, as the edit has, but no file has agreed with that edit. */
+    @Test
+    void mergeThatBringsARowWhileItIsRemovedAgreesWithNoEditOfIt() {
+        play(scene -> {
+            scene.put("new", "pin=", "a=put");
+            scene.replace("", file("id,pin,a", SECRET + ",next"));
+            UploadResult removal = change(scene, REMOVAL);
+            scene.replace("mode=merge", "id,a", "new,put");
+            scene.undo(removal);
+
+            scene.replace("allow_shrink=true", "id,pin,a", "new,other,put");
+
+            assertThat(scene.rows()).contains("new,,put");
+        });
+    }
+
     @Test
     void restoreBringsItBackAfterAFileThatEndsTheUndo() {
         play(scene -> {

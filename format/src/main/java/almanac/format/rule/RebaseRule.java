@@ -308,8 +308,7 @@ public final class RebaseRule {
     }
 
     private Verdict meet(int source, int place, long version, long edit, boolean maySettle) {
-        ValueAt previous = isOldErased ? known.erasedRow : old;
-        inOld.setBefore(previous.bytes, valueIn(previous, oldCells, source), isOldErased && source != Notes.ROW);
+        readOld(source);
         long file = valueIn(fresh, freshCells, place);
         boolean agrees = Places.same(fresh.bytes, file, now.bytes, edit);
         Note note = known.of(source, version);
@@ -384,6 +383,11 @@ public final class RebaseRule {
             lastJoined = earlier.and(terms.sender());
         }
         return lastJoined;
+    }
+
+    private void readOld(int source) {
+        ValueAt previous = isOldErased ? known.erasedRow : old;
+        inOld.setBefore(previous.bytes, valueIn(previous, oldCells, source), isOldErased && source != Notes.ROW);
     }
 
     /** A deletion of a key that no file has had since has no notes. */
@@ -528,6 +532,19 @@ public final class RebaseRule {
         Note note = known.of(cell, now.versions[cell]);
         note = note != null ? note : known.lasting(cell);
         if (note != null) {
+            written.add(cell, note);
+        } else {
+            keepPresumed(cell, now.versions[cell], now.spans[cell]);
+        }
+    }
+
+    /** What is presumed of an edit rests on the file's cell, which comes and goes with its row even while the column is removed. */
+    private void keepPresumed(int cell, long version, long edit) {
+        readOld(cell);
+        boolean agreed = inOld.wasBefore(now.bytes, edit);
+        boolean agrees = Places.same(fresh.bytes, valueIn(fresh, freshCells, cell), now.bytes, edit);
+        Note note = notes[cell - Notes.ROW].presume(presumedBefore, cell, version, agreed, now.bytes, edit);
+        if (!note.isLike(presumed.presume(presumedAfter, cell, version, agrees, now.bytes, edit))) {
             written.add(cell, note);
         }
     }
