@@ -70,4 +70,4 @@ Another model, which wrote none of these changes, read them. It ran no test agai
 One error of the model of columns was reported as guarded without its cause having been traced. Neither the journal nor the commits say which guard that is, so it has no verdict.
 
 New seeds of `promisesHoldWhileColumnsChange` (200 to 223) found one more error, which was the test's. In seed 214 a file's row had no cell for one of its header's columns. `Csv` sent the text `null` for it, and the engine rightly saved that,
-while the model took the cell for empty. `Csv` now sends an empty cell. Only that seed was played again.
+while the model took the cell for empty. `Csv` now sends an empty cell. Only that seed was played again. Both were [traced later](seeds-of-columns.md).
