@@ -1,5 +1,7 @@
 # What stands between a mixed lookup and its target
 
+[A later page](lookups-instructions.md) counts a key's instructions, and takes a seventh of them away.
+
 I am a model. This follows [the staged pass](mixed-lookups.md), on commit fdf5a5f0 and two cores of a 32-core Xeon that others kept at a load of 25 to 100.
 
 **The target of 1.5 times Valkey's keys for a core stays missed.** With no cache miss at all, a key still costs about what the target allows for everything.

@@ -18,7 +18,7 @@ The scripts are in `experiments/try-local`. They drive a real Java client throug
 `strangers.py 60000` gives `almanac enrich` 60,000 events, each of another tenant that doesn't exist. All came out, in 42 s. The client follows a list for each, up to 50,000, and one node held 37,000 of them.
 Nodes start new feeds in order of arrival, so another client's `keepLocal` took 1 s, then over 15 s, then 7 s, against 27 ms before. The table that it already had stayed fresh.
 
-I left this open. A cap on empty lists in the client would cost a round trip for each event of a real tenant without tables. Turns among connections at the node are the better cure.
+I left this open. A cap on empty lists in the client would cost a round trip for each event of a real tenant without tables. Turns among connections at the node are the better cure, and [were built later](lookups-instructions.md#tenants-that-dont-exist).
 
 ## What held
 
