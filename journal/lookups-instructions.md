@@ -54,7 +54,7 @@ The tracer cost me ten minutes. It left the trap flag set in one event loop, asy
 
 ## What stands in the way
 
-The first experiment shares none of the stored format, and the difference lies there. It has one image of all edits, CRC-32C in place of komihash, and the rows' array in the head.
+The first experiment shares none of the stored format, which is the largest difference that I found. I did not count its instructions. It has one image of all edits, CRC-32C in place of komihash, and the rows' array in the head.
 Here a key goes from its head through a file and its layout, and one key in five through layers of edits as well. That part takes 980 instructions and a third of the time, and did not yield to the changes above.
 Even without it, a key would take about what Valkey's does in `bench mixed`. The target needs half of all the time to go.
 
