@@ -50,7 +50,8 @@ class RowJsonTest {
             Rows rows = new Rows(Arrays.copyOf(stored, stored.length + 16), new long[] {Span.of(0, stored.length)});
             Encoder out = new Encoder(0);
 
-            RowJson.write(out, new Shape(schema), new Keys(Arrays.copyOf(new byte[] {'k'}, 17), new int[] {1}), rows, 0);
+            RowJson.write(
+                    out, new Shape(schema), new Keys(Arrays.copyOf(new byte[] {'k'}, 17), new int[] {1}), rows, 0);
 
             assertThat(StrictJson.parse(out.toBytes())).isEqualTo(schema.named("k", cells));
         }
