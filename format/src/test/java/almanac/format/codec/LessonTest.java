@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LessonTest {
-    private static final Executor OWN_THREAD = work -> Thread.ofPlatform().daemon().start(work);
+    private static final Executor OWN_THREAD =
+            work -> Thread.ofPlatform().daemon().start(work);
 
     @Test
     void aThreadThatNeedsTheCodecLearnsAnotherColumnMeanwhile() {
