@@ -1,18 +1,17 @@
 #!/usr/bin/env python3
 """Gives one cluster a replace for each way to schedule the parsers, the builder's loops and the index's threads.
 
-usage: ways.py COMMAND...   (a `bench replace` without --replaces; it needs root, to undo SCHED_IDLE)
+usage: ways.py COMMAND...   (a `bench replace` without --replaces)
 
 The first replace runs as it is. Each later one has one way for the sending and one for the index, in a random order.
 """
 import collections, csv, ctypes, glob, os, random, re, statistics, struct, subprocess, sys, tempfile, threading, time
 
-ALL, NORMAL, IDLE = sorted(os.sched_getaffinity(0)), 0, 5
-# For each kind of thread: whether it may run anywhere, its policy, and its turn in µs.
-AS_IS = (False, NORMAL, 200)
-SENDING = {"as-is": {}, "loops-any": {"loop": (True, NORMAL, 200)}, "idle": {"parse": (False, IDLE, 200)},
-           "idle-any": {"parse": (True, IDLE, 200)}, "any": {"parse": (True, NORMAL, 3000)}, "long": {"parse": (False, NORMAL, 5000)}}
-INDEX = {"as-is": AS_IS, "as-is2": AS_IS, "any": (True, NORMAL, 200), "any-long": (True, NORMAL, 5000), "idle-any": (True, IDLE, 200), "long": (False, NORMAL, 5000)}
+ALL = sorted(os.sched_getaffinity(0))
+# For each kind of thread: the share of the reserved cores that it may use too, and its turn in µs.
+AS_IS = (0, 200)
+SENDING = {"as-is": {}, "loops-any": {"loop": (1, 200)}, "any": {"parse": (1, 5000)}, "half": {"parse": (0.5, 5000), "loop": (1, 200)}}
+INDEX = {"as-is": AS_IS, "any": (1, 200), "any-long": (1, 5000), "half": (0.5, 5000)}
 order = [("as-is", "as-is"), *zip(random.sample(list(SENDING), len(SENDING)), random.sample(list(INDEX), len(INDEX)))]
 timeline, mark = tempfile.mktemp(), f"WAYS_OF={os.getpid()}".encode()
 command = subprocess.Popen([*sys.argv[1:], "--replaces", str(len(order)), "--pause", "2", "--window", "1", "--timeline", timeline],
@@ -55,9 +54,10 @@ def follow():
                     if kind == "marker":
                         bulk_cores = os.sched_getaffinity(number)
                     elif way and kind in ("parse", "loop", "index"):
-                        anywhere, policy, turn = way.get(kind, AS_IS)
-                        os.sched_setaffinity(number, ALL if anywhere else bulk_cores)
-                        libc.syscall(314, number, struct.pack("IIQiIQQQ", 48, policy, 0, niceness, 0, 1000 * turn, 0, 0), 0)
+                        share, turn = way.get(kind, AS_IS)
+                        reserved = [core for core in ALL if core not in bulk_cores]
+                        os.sched_setaffinity(number, {*bulk_cores, *reserved[round(len(reserved) * (1 - share)):]})
+                        libc.syscall(314, number, struct.pack("IIQiIQQQ", 48, 0, 0, niceness, 0, 1000 * turn, 0, 0), 0)
                 except OSError:
                     pass
         samples.append((began, spent, len(bulk_cores), [int(n) / 100 for n in open("/proc/stat").readline().split()[1:]]))
