@@ -92,9 +92,10 @@ def report(sending, index, end, sent, live):
 
 # The benchmark then stops its nodes and deletes its files.
 deadline = threading.Timer(int(os.environ.get("SECONDS_AT_MOST", 600)), command.terminate)
-deadline.daemon, began = True, time.time()
+deadline.daemon, began, said = True, time.time(), []
 deadline.start()
 for line in command.stdout:
+    said.append(f"{time.time() - began:.0f} s: {line[:150]}")
     if "tables in" in line:
         print(f"set up after {time.time() - began:.0f} s", flush=True)
         find_processes()
@@ -110,3 +111,5 @@ for line in command.stdout:
     elif re.match("WRONG|FAILED|almanac", line):
         print(line[:200], end="", flush=True)
 print("index ms:", *(re.findall(r"The index of \d+ rows took (\d+) ms", logs[0].read())[1:] if logs else []), f"after {time.time() - began:.0f} s")
+if len(results) < len(order):
+    print(*said[-4:], sep="", end="")
