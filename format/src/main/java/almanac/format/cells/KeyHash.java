@@ -3,11 +3,15 @@ package almanac.format.cells;
 import almanac.format.bytes.Words;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
 
 /** The seeded hash that partitions and orders a table's keys. Hashes compare as unsigned numbers. */
 public final class KeyHash {
     /** See {@link #ofShort}. */
     public static final int MAX_SHORT_BYTES = 2 * Long.BYTES - 1;
+
+    /** See {@link #begin}. Komihash takes a longer key in another way. */
+    public static final int MAX_PAIRED_BYTES = 8 * Long.BYTES - 1;
 
     private static volatile KeyHash lastShared = new KeyHash(0);
 
@@ -62,7 +66,35 @@ public final class KeyHash {
         long left = one ^ first;
         long right = other ^ second;
         long high = other + Math.unsignedMultiplyHigh(left, right);
-        long low = (left * right) ^ high;
+        return lastRound((left * right) ^ high, high);
+    }
+
+    /**
+     * Starts the hashes of many keys, each in two words of state. {@link #addPairs} then takes all their words, up to the pair in
+     * which a byte of 1 and then zeros follow the key, and {@link #end} leaves what {@link #of} gives in {@code ones}.
+     */
+    public void begin(long[] ones, long[] others, int count) {
+        Arrays.fill(ones, 0, count, one);
+        Arrays.fill(others, 0, count, other);
+    }
+
+    public static void addPairs(long[] firsts, long[] seconds, long[] ones, long[] others, int count) {
+        for (int key = 0; key < count; key++) {
+            long left = ones[key] ^ firsts[key];
+            long right = others[key] ^ seconds[key];
+            long high = others[key] + Math.unsignedMultiplyHigh(left, right);
+            others[key] = high;
+            ones[key] = (left * right) ^ high;
+        }
+    }
+
+    public static void end(long[] ones, long[] others, int count) {
+        for (int key = 0; key < count; key++) {
+            ones[key] = lastRound(ones[key], others[key]);
+        }
+    }
+
+    private static long lastRound(long low, long high) {
         return (low * high) ^ (high + Math.unsignedMultiplyHigh(low, high));
     }
 

@@ -10,6 +10,7 @@ public final class PackedKeys {
     public static final int MAX_ROWS = 256;
 
     private final KeyHash hash;
+    private final EvenKeys even = new EvenKeys();
     private final Buffer keys = new Buffer(0);
     private final long[] hashes = new long[MAX_ROWS];
     private final int[] heads = new int[MAX_ROWS];
@@ -30,7 +31,8 @@ public final class PackedKeys {
     public int read(Codec codec, boolean isEven, byte[] rows, int from, int to) {
         int end = isEven ? step(codec.headBytes(), from, to) : walk(codec, rows, from, to);
         if (!(codec.column(0).form() instanceof Pattern pattern
-                && pattern.hashAll(rows, heads, count, Codec.FIRST_BIT, hash, hashes))) {
+                && (pattern.hashAll(rows, heads, count, Codec.FIRST_BIT, hash, hashes)
+                        || even.hashAll(pattern, rows, heads, count, hash, hashes)))) {
             readKeys(codec, rows);
             hashKeys();
         }

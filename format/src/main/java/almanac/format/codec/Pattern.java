@@ -96,6 +96,27 @@ final class Pattern implements Form {
         return at + 1 + length;
     }
 
+    /** Whether all its cells have one length. */
+    boolean isEven() {
+        return shortest == longest;
+    }
+
+    @Nullable
+    Word firstWord() {
+        return first;
+    }
+
+    /** Turns the varying bits of one word of many cells into its bytes. It leaves only those that are kept, and adds a mark. */
+    void complete(Word word, long kept, long mark, long[] values, int rows) {
+        long constant = word.constant();
+        long hexadecimal = word.hexadecimal();
+        long gap = letterGap;
+        for (int row = 0; row < rows; row++) {
+            long value = values[row] | constant;
+            values[row] = ((value + aboveNine(value, hexadecimal) * gap) & kept) | mark;
+        }
+    }
+
     /** The room of each cell in {@link #unpackAll}. */
     int stride() {
         return Math.ceilDiv(longest, Long.BYTES) * Long.BYTES;
@@ -121,7 +142,7 @@ final class Pattern implements Form {
         if ((first.hexadecimal() | second.hexadecimal()) != 0 || bit + bits() > Long.SIZE) {
             return false;
         }
-        if (shortest == longest) {
+        if (isEven()) {
             return hashEven(first, rows, heads, count, bit, hash, hashes);
         }
         int codeMask = ~(-1 << codeBits());

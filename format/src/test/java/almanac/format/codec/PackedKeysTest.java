@@ -1,6 +1,5 @@
 package almanac.format.codec;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.format.cells.KeyHash;
@@ -9,22 +8,31 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class PackedKeysTest {
     private final KeyHash hash = new KeyHash(7);
     private final Random random = new Random(1);
 
+    static Stream<Arguments> lengthsAndAlphabets() {
+        return Stream.of(1, 2, 7, 8, 9, 12, 15, 16, 17, 23, 24, 31, 32, 36, 47, 48, 56, 63, 64, 72)
+                .flatMap(length -> Stream.of("0123456789", "0123456789abcdef", "0123456789ABCDEF")
+                        .map(alphabet -> Arguments.of(length, alphabet)));
+    }
+
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 7, 8, 9, 12, 15, 16})
-    void keysOfOneLengthHaveTheirOwnHashesAndStripesEvenBesideOneThatDoesNotFit(int length) {
+    @MethodSource("lengthsAndAlphabets")
+    void keysOfOneLengthHaveTheirOwnHashesAndStripesEvenBesideOneThatDoesNotFit(int length, String alphabet) {
         List<byte[]> keys = new ArrayList<>();
-        while (keys.size() < 5000) {
-            keys.add(random.ints(length, 0, 10)
-                    .mapToObj(Integer::toString)
-                    .collect(Collectors.joining())
-                    .getBytes(US_ASCII));
+        while (keys.size() < 3000) {
+            byte[] key = new byte[length];
+            for (int at = 0; at < length; at++) {
+                key[at] = (byte) (at % 19 == 18 ? '-' : alphabet.charAt(random.nextInt(alphabet.length())));
+            }
+            keys.add(key);
         }
         Codec codec = new Learner(0).codecFor(chunkOf(keys));
         keys.get(1234)[length - 1] = '~';
