@@ -10,8 +10,8 @@ import collections, csv, ctypes, glob, os, random, re, statistics, struct, subpr
 ALL = sorted(os.sched_getaffinity(0))
 # For each kind of thread: the share of the reserved cores that it may use too, and its turn in µs.
 AS_IS = (0, 200)
-SENDING = {"as-is": {}, "loops-any": {"loop": (1, 200)}, "any": {"parse": (1, 5000)}, "half": {"parse": (0.5, 5000), "loop": (1, 200)}}
-INDEX = {"as-is": AS_IS, "any": (1, 200), "any-long": (1, 5000), "half": (0.5, 5000)}
+SENDING = {"as-is": {}, "loops-any": {"loop": (1, 200)}, "any": {"parse": (1, 5000)}}
+INDEX = {"as-is": AS_IS, "any": (1, 5000), "half": (0.5, 5000)}
 order = [("as-is", "as-is"), *zip(random.sample(list(SENDING), len(SENDING)), random.sample(list(INDEX), len(INDEX)))]
 timeline, mark = tempfile.mktemp(), f"WAYS_OF={os.getpid()}".encode()
 command = subprocess.Popen([*sys.argv[1:], "--replaces", str(len(order)), "--pause", "2", "--window", "1", "--timeline", timeline],
