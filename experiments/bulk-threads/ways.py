@@ -14,7 +14,7 @@ SENDING = {"as-is": {}, "loops-any": {"loop": (1, 200)}, "any": {"parse": (1, 50
 INDEX = {"as-is": AS_IS, "any": (1, 5000), "half": (0.5, 5000)}
 order = [("as-is", "as-is"), *zip(random.sample(list(SENDING), len(SENDING)), random.sample(list(INDEX), len(INDEX)))]
 timeline, mark = tempfile.mktemp(), f"WAYS_OF={os.getpid()}".encode()
-command = subprocess.Popen([*sys.argv[1:], "--replaces", str(len(order)), "--pause", "2", "--window", "1", "--timeline", timeline],
+command = subprocess.Popen([*sys.argv[1:], "--replaces", str(len(order)), "--pause", "3", "--window", "1", "--timeline", timeline],
                            env=os.environ | {"WAYS_OF": str(os.getpid())}, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 libc, roles, known, samples, results, logs, progress, way = ctypes.CDLL(None), {}, {}, [], [], [], [], None
 
