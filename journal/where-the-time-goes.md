@@ -95,3 +95,22 @@ Over the whole run, lookups had a p99 of 4.7 ms and edits one of 52. But the wor
 The cores waited 330 s for the host in that run. It was not sampled, so I can't say that this was the cause.
 
 The top of the hour was not run.
+
+## The third table: after [a search of the data path](flat-profile.md)
+
+That work left the main job's path nearly as it was. These are the medians of calm runs on an EPYC, of the builds before and after it together, under the plain load on only 1,000 tables.
+So the code was colder than in the tables above. The second column leaves out five replaces that were probably slowed by the disk, and in most of its others some threads had more cores. Times are in seconds.
+
+| | A cluster's first replace, of five | Its later ones, of nine | The limit |
+|---|---|---|---|
+| **Live on every copy** | **6.1** | **4.7** | 2.8 |
+| The builder has the last byte | 4.9 | 3.8 | 2.6 |
+| The index | 0.84 | 0.68 | 0.2 |
+| The sender: on a core, and waiting for one | 3.0, 0.3 | 2.6, 0.3 | 2.2 for a first reading from a RAM disk |
+| The builder's busiest loop: the same | 2.8, 1.4 | 2.7, 0.8 | 2.4 into buffers outside the cache |
+| Parsing and hashing, CPU | 24 | 23 | |
+| The index, with passing it on, CPU | 11 | 11 | 4.5 |
+| Other bulk threads, CPU | 20 | 20 | |
+| Compilers, CPU | 19 | 8.5 | |
+
+The first table's 1.5 s for one socket is too low for this benchmark. Its file lies on a RAM disk in small pages, which more than doubles the sender's work.
