@@ -107,6 +107,6 @@ An earlier call, with seven replaces to a run, gave nothing. Its script reported
 
 - **Both ends of one socket take 2.7 to 3.1 CPU s**, and wait 0.3 and 1.4 s for cores in a first replace. Sending can't fall much below 3.5 s while the file lies in small pages and one thread copies all of it.
 - **The rest is flat.** Parsing and hashing take 23 CPU s, the index 11, and the other bulk threads, which mostly move bytes, 20. None of a dozen changes to their loops gave more than the noise.
-- **A first replace is about a second slower than later ones** in these runs. Its sender costs 0.4 s more, and the compilers take 16 to 20 CPU s on the bulk cores, against 6 to 11 later. That is the largest cost that I saw and did not attack. It was not measured with 100,000 tables.
+- **A first replace is about 1.3 s slower than later ones** in these runs. Its sender costs 0.4 s more, and the compilers take 16 to 20 CPU s on the bulk cores, against 5 to 11 later. That is the largest cost that I saw and did not attack. It was not measured with 100,000 tables.
 
 zstd, Parquet and the mixed load were not worked on.

@@ -103,7 +103,7 @@ So the code was colder than in the tables above. The second column leaves out fi
 
 | | A cluster's first replace, of five | Its later ones, of nine | The limit |
 |---|---|---|---|
-| **Live on every copy** | **6.1** | **4.7** | 2.8 |
+| **Live on every copy** | **6.1** | **4.8** | 2.8 |
 | The builder has the last byte | 4.9 | 3.8 | 2.6 |
 | The index | 0.84 | 0.68 | 0.2 |
 | The sender: on a core, and waiting for one | 3.0, 0.3 | 2.6, 0.3 | 2.2 for a first reading from a RAM disk |
