@@ -28,6 +28,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What the history keeps, and what a bucket is asked](history-bytes.md)
 - [Kinds of key](kinds-of-key.md)
 - [Columns with ids](column-ids.md)
+- [Old files and new names](old-files-and-new-names.md)
 - [Which runs to merge](compaction.md)
 - [Deleting objects safely](cleaning.md)
 - [Memory that rose through the soak](memory.md)
@@ -73,6 +74,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Packing rows in the cache](packing-in-the-cache.md)
 - [Keeping bulk work off the cores of lookups and edits](bulk-cores.md)
 - [Indexing while rows arrive, built and dropped](index-drafts.md)
+- [A flat profile: what is left in the main job's data path](flat-profile.md)
+- [Replacing aged and merged tables, and nightly files](aged-merged-and-nightly.md)
 - [One gzip member on many cores](gzip.md)
 - [One zstd frame on many cores](zstd.md)
 - [Parsing and packing in fewer instructions, and each format by each way](parsing-and-packing.md)
@@ -103,6 +106,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A lookup's cost](lookup-cost.md)
 - [Lookups that mix thousands of tables](mixed-lookups.md)
 - [What stands between a mixed lookup and its target](lookups-floor.md)
+- [A key's instructions](lookups-instructions.md)
 - [What a commit costs a serving node](following-packs.md)
 - [Following tables](following.md), and [local tables in the client](local-tables.md)
 - [The enricher](enricher.md)
@@ -141,6 +145,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Tokens with tables, an expiry and two more levels](rights.md)
 - [One admission for overload](one-admission.md)
 - [Why surges missed their targets](surges.md)
+- [Lookups over HTTP in a surge](http-surges.md)
 - [Counting what tenants and tables use](usage.md)
 - [Finding rows, and following a table by its export](finding.md)
 - [Keeping tables current from sources](sync.md)
@@ -183,6 +188,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Independent testing of 0.3.0-preview, and of its fixes](testing-after-the-preview.md), and [what became of each lead](leads.md)
 - Independent testing for 0.4.0: [upgrades](testing-of-0.4.0-upgrades.md), [merges and agreements](testing-of-0.4.0-rules.md), [files and sources](testing-of-0.4.0-inputs.md), [tokens and forced starts](testing-of-0.4.0-rights.md), [backups and erasure](testing-of-0.4.0-vault.md), [the changed tests](changed-tests-0.4.0.md), [the fault runs](testing-of-0.4.0-faults.md), [lookups and usage](testing-of-0.4.0-lookups.md), and [edits, deadlines and uploads](testing-of-0.4.0-edits.md)
 - The same for 0.4.0-preview: [columns and reviews](testing-of-0.4.0-columns.md), [local tables](testing-of-0.4.0-local.md), [zones](testing-of-0.4.0-zones.md) and [upgrades](testing-of-0.4.0-upgrades.md)
+- For 0.4.0: [the promises, checked from outside](promises-of-0.4.0.md), [upgrades and a new user's steps](release-of-0.4.0.md), and [fresh seeds of the columns' story](seeds-of-columns.md)
 - [How the models judge standing merges](standing-merges-models.md)
 - [Runs that had called answers wrong, repeated](suspected-wrong-answers.md)
 - [The black-box checker](checker.md)
