@@ -24,6 +24,7 @@ The row now takes the header's columns, and both guards are gone, so a missing c
 | 70, from 7001000 | The story and the engine as they were | 1 |
 | 70, from 7002000 | With the client that sends old files | 4 |
 | 235, from 7003000, 7004000 and 7005000 | With the three corrections of the model. The last 40 or so had the last fix too | 1 |
+| 34, from 7006000 and the clock | With all of that, and the others' changes until then | 0 |
 
 | Seed | Whose error | Cause |
 |---|---|---|
@@ -33,8 +34,10 @@ The row now takes the header's columns, and both guards are gone, so a missing c
 | 7002061 | The model's | A repeat came between a removal and its undo. The model forgot that a merge stood for that column. An edit hid the cell, so only a count showed it |
 | 7003113 | The engine's | [An edit was presumed to be agreed](bugs/hidden-edit-presumed-agreed.md), and could be lost |
 
-Each failed seed was played again with its fix on the engine that it had failed on, since any change of the engine changes what a seed meets. No other model has checked the three corrections.
-With six failures in 375 seeds, and none of their causes found more than three times, more may remain.
+Another model then found that seed 12 failed. An undo of a table's first upload was rightly refused, since a merge had carried on that file's cell while its column was removed. The model now allows that refusal.
+
+Each failed seed was played again with its fix on the engine that it had failed on, since any change of the engine changes what a seed meets. No other model has checked these corrections.
+With six failures in 409 seeds, and none of their causes found more than three times, more may remain.
 
 ## Wrong guesses
 
@@ -43,4 +46,4 @@ With six failures in 375 seeds, and none of their causes found more than three t
 
 ## For whoever plays many
 
-A seed takes about 5 s, and one took 105. A process keeps memory from each simulation, and 2 GB were full after 70 seeds. Start a new one after about 30.
+A seed took 5 s on average before, with the optimizing compiler. With the new client and without that compiler it took 10 to 13 s, and one took 128. A process keeps memory from each simulation, and 2 GB were full after 70 seeds. Start a new one after about 30.

@@ -349,7 +349,7 @@ final class Ledger {
         }
         if (merges > 0
                 && ask.isUndo()
-                && meanwhile.hasMergeWithoutAnyOf(stepOf(base).ids())) {
+                && meanwhile.hasMergeWithoutAnyOf(stepOf(base).ids(), present)) {
             // It is refused if that merge has carried on a cell of the undone file, which ColumnHistoriesTest judges.
             verdict.may().add(ErrorCode.CONFLICT);
         }

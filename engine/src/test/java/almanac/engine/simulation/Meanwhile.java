@@ -42,11 +42,15 @@ record Meanwhile(List<Ledger.Step> steps) {
         return uploads().filter(upload -> upload.isMerge).count();
     }
 
-    /** Whether a merge saved a row without a column that the table had before it came. */
-    boolean hasMergeWithoutAnyOf(ColumnIds before) {
+    /** Whether a merge saved a row without a column that the table had before it came. One that was removed then must be back. */
+    boolean hasMergeWithoutAnyOf(ColumnIds before, ColumnIds now) {
         return uploads().filter(upload -> upload.isMerge).anyMatch(merge -> {
-            List<String> wanted = before.namesIn(merge.ids).values().stream()
-                    .filter(merge.incoming.columns()::contains)
+            Map<String, String> names = before.namesIn(merge.ids);
+            List<String> wanted = names.keySet().stream()
+                    .filter(name -> merge.ids.has(before.of(name))
+                            ? merge.incoming.columns().contains(names.get(name))
+                            : now.has(before.of(name)))
+                    .map(names::get)
                     .toList();
             return merge.merging.saved().byKey().values().stream()
                     .anyMatch(
