@@ -1,11 +1,11 @@
 # An undo left cells of the file that it took back
 
 Names: undo-keeps-a-carried-cell
-State: fixed
+State: fixed, but for two rare cases that are told below
 
 ## Who found it
 
-A model, by playing fresh seeds. `ColumnHistoriesTest` failed on 3 of about 120, and so would have failed about one run of CI in eight.
+A model, by playing fresh seeds. `ColumnHistoriesTest` failed on 3 of 141, and so would have failed about one run of CI in ten.
 
 ## How it showed
 
