@@ -23,9 +23,25 @@ The first run of format 1 printed 480 differences, all edits that the cluster ha
 
 ## Rolling from 0.4.0-preview and back
 
-Both releases speak level 6, and the listing of shapes is unchanged.
+Both releases speak level 6.
 
-The checker's `upgrade` broke no promise between the preview and 67ae04f3a, and `roll.py` found no difference with 69a336da5.
+`roll.py` restarts one of three nodes into the new build. Through that node and then through an old one it sends 40 MB files, nightly files and reviews under edits, also to a table in four shards, and approves each review at a node of the other build.
+It then rolls forward and back under edits. The old build approves a review that the new one took, and undoes its nightly file.
+
+| Trial | New build | Result |
+|---|---|---|
+| `roll.py` | 69a336da5 | No difference in 6.5 million rows, after 3,471 writes |
+| `roll.py`, now also with the lists of kept merges | 852ddc042 | No difference in 6.6 million rows, after 3,716 writes |
+| The checker's `upgrade`, with `--layout combined --slowdown 4` | 67ae04f3a | No promise was broken. Edits stalled once, for 2.2 s |
+| The same, on cores that `FrozenFormatsTest` also used | 72f357b4a | **It failed with one `UNANSWERED`,** of 11,740 checks of `PLANNED_STOPS`. Nothing was wrong or lost |
+
+That call was a lookup with a revoked token, by a process with the preview's client and local tables. After 7 s it got `unavailable`, where 401 was due. Two of the 160 such calls took 7.7 and 8.5 s and got 401, and the rest took under 0.4 s.
+All three nodes answered over 200 other requests each in those 7 s. So the likely cause is the start of that process on starved cores, but this wasn't shown, and there was no time for a run on calm ones.
+
+## The frozen archive
+
+`0.4.0.zip` was written by 72f357b4a, and all 22 cases of `FrozenFormatsTest` passed with it.
+The first attempt stopped at `ShapesTest`, because ed93c681f had split `Fate.encode` into several methods. The bytes are the same, which `EncodingsTest` checks for the new method, so those lines of the frozen listing were edited.
 
 ## Programs for 0.3.0
 
@@ -66,4 +82,5 @@ The generator itself was up to 12 s late. The stall was not traced.
 ## Not tried
 
 Separate machines, systemd, a user other than root, Docker, Kubernetes, S3 and backups to it, an upgrade with TLS or zones, and `upgrade_under_faults`. Nor were the sync and the Kafka Streams example of 0.3.0 run, or a client on Java 17 itself.
-The old clusters had no shards, rules or expiring edits. The upgrades and the old programs were not repeated on the final commit, where `FrozenFormatsTest` stands in for the former.
+The old clusters had no shards, rules or expiring edits. The upgrades and the old programs were not repeated on later commits, and nothing here ran on a commit after 852ddc042.
+The cluster chooses an upload's builders and committer, and `roll.py` doesn't record which build did that work.
