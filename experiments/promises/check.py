@@ -107,6 +107,8 @@ def refusal(m, o, lo, hi, news, between, expired, ops):
         return why == 'row_changed' and 'expect' in o and any(not fits(o['expect'], r, m.at(v).columns) or ANY in dict(r or ()).values() for r in could(o['eds'][0][1]) for v in range(lo, hi + 1))
     if why == 'too_many_changed': return not o.get('allow_large_change') and not o.get('review') and m.shape.max_changed and any(m.changed_share(o, v, hi)[1] > m.shape.max_changed for v in [lo, *(x for x in m.versions if lo < x <= hi)])
     if why == 'version_expired': return o['kind'] in ('undo', 'restore', 'undo_columns') and expired(o.get('to') or o['of'] - 1, o['t1'])
+    loses = lambda v: {ident(c) for x in range(lo + 1, hi + 1) for edits in m.edited.values() for y, e in edits if y == x for c in e[2] or () if c[0] == 'c'} - ids_of(m.at(v).columns)
+    if why == 'conflict' and o['kind'] == 'restore' and loses(o['to']): return True    # U16: a later edit wrote a column that would go
     overtaken = any(o.get('of', lo0) < x[0] <= hi and (o['kind'] != 'merge' or x[1] != 'replace') for x in news)
     if why == 'conflict': return o['kind'] == 'purge' or overtaken or o['kind'] in ('restore', 'undo') and (m.shape.columns and columns_moved or o['kind'] == 'restore' and any(lo < x <= hi for x in m.versions))
     return why == 'upload_closed' and o.get('review') and overtaken
@@ -149,6 +151,7 @@ def table(t):
     high = collections.defaultdict(lambda: High(()), {k: High(p) for k, p in by.items()})
     for e in reads:
         v, via = e['v'], e['via']; where = (t, e['n'], via, e['t0'], e['t1'], 'v', v, 'min', e['tok'], 'copy', e['copy'], 'stale', e['stale'])
+        if via in ('java', 'local'): ck('C8 a lookup ends by its deadline~', e['t1'] - e['t0'] < 3, *where, e['code'])
         if not e['rows']:
             c = e['code']; NOTE['lookup ' + (c if e['st'] else 'no reply')] += 1
             if e['st']: ck('W20 R7 R11 H6 lookups fail rightly', c in ('unavailable', 'too_many_requests', 'ask_again', 'no_reply') or c == 'version_not_reached' and (e['tok'] or via == 'java' or via == 'local') or via == 'hist' and c == 'version_expired' and expired(e['tok'], e['t1'])
