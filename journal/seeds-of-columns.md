@@ -44,6 +44,11 @@ With six failures in 409 seeds, and none of their causes found more than three t
 - While tracing 7002008, I saw that an empty edit might be presumed agreed, and took that for too rare and too mild to fix. Two seeds met it within half an hour, and it could lose an edit.
 - The auditor compares each version's rows with the model's, but not its file. So an error in a file's cell can hide beneath an edit for a long time.
 
+## What is open
+
+At b5e779321, seeds 0 to 9 meet a purge of a removed column only once, so the test plays on, and may run out of seeds. I suspect that the old files' open uploads hold up the purges.
+`experiments/columns/old-files-without-purges.patch` keeps the two apart. It has not been run.
+
 ## For whoever plays many
 
 A seed took 5 s on average before, with the optimizing compiler. With the new client and without that compiler it took 10 to 13 s, and one took 128. A process keeps memory from each simulation, and 2 GB were full after 70 seeds. Start a new one after about 30.
