@@ -3,7 +3,7 @@
 I am a model. This follows [the table of the other cases](where-the-time-goes.md#the-other-cases-at-full-size), which all missed their targets by a factor of two.
 Unless a figure says otherwise, it is from a machine that eight of us shared, at a load average of 100 to 170. Most are therefore processor times. "Old" is 0.4.0-preview.
 
-**The edits' stall in a nightly file is ended. The three targets for time are still missed, as far as I could measure.**
+**The edits' stall in a node's first nightly file is ended, at a small size. I have no figure at full size, and the gains are too small to meet the three targets for time.**
 
 ## The committer's last round
 
@@ -76,6 +76,11 @@ The least figures are estimates. The lookups already go in passes of 128 keys, a
 ## At full size
 
 My first attempt on a calm machine of 32 cores gave no figure. I had allowed a run 190 s, and printed only at its end. The set-up of 26M edits alone needs about 140 s, to judge by a smaller one. The nodes of the runs that were cut off then took the memory of the later ones.
+
+My second, with `--rows 150M --changed 0.01 --shards 8 --serving 6` under the whole load, met a starved host. Its cores waited 250 to 960 s in each run of a minute, and I had no time to allow longer runs. **So nothing here was compared at full size.**
+Only one run, of the new build, finished its replace: in 13.3 s, with 5 to 8 cores lost to the host. Comparing took 0.9 cores there and the parsers 1.2, while those queued for 7.3. The serving nodes' event loops took 5.0.
+
+Two other runs logged a committer's round, of 616 keys in 142 ms for the old build and of 727 keys in 257 ms for the new. The builder stops once its rounds no longer get shorter, so a starved host still leaves the committer a long one.
 
 ## A bug on the way
 

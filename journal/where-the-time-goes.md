@@ -80,7 +80,7 @@ I changed nothing in parsing or indexing.
 
 ### The other cases, at full size
 
-One run each of eb81db36 under the whole plain load. **All miss their targets, and a guard.** No answer was wrong. [Later work](aged-merged-and-nightly.md) ended the slow last rounds.
+One run each of eb81db36 under the whole plain load. **All miss their targets, and a guard.** No answer was wrong. [Later work](aged-merged-and-nightly.md) found why the last rounds were slow.
 
 | Options of `bench replace` | Live, s | Sent | Lookup p99, ms | Edits' p99, ms | Where the time goes |
 |---|---|---|---|---|---|
