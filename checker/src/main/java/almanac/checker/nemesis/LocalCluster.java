@@ -127,6 +127,17 @@ public final class LocalCluster implements AutoCloseable {
         return status().json().path("level").asInt(0);
     }
 
+    /** The highest level that any node speaks, or 0 if the status doesn't say. */
+    int highestSpokenLevel() {
+        return status().json()
+                .path("nodes")
+                .valueStream()
+                .flatMap(node -> node.path("levels").valueStream())
+                .mapToInt(level -> level.asInt(0))
+                .max()
+                .orElse(0);
+    }
+
     Path backups() {
         return folder.resolve("backups");
     }

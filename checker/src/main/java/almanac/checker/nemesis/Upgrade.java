@@ -57,6 +57,7 @@ final class Upgrade {
             }
             writeFor("finish", steady);
             requireLevel(hasNewLevel ? level + 1 : level);
+            requireLevel(local.highestSpokenLevel());
             steady.commit();
             if (!steady.failures().isEmpty()) {
                 throw new BrokenClusterException("The steady client met " + steady.failures());
