@@ -1,7 +1,7 @@
 # An undo left cells of the file that it took back
 
 Names: undo-keeps-a-carried-cell
-State: fixed, but for two rare cases that are told below
+State: open. The usual case is fixed, and three rare ones are left
 
 ## Who found it
 
@@ -24,12 +24,29 @@ Putting the returning file's cell into the row would have been kinder. But the r
 
 ## What is left
 
-These are read from the code, and have not been seen. Each needs a merge that stays open across both an added column and a new file.
+Each case needs a merge that stays open across both an added column and the bad file. A model read the first two from the code, and another showed all three in scripted tests.
 
-- If a repeat or a purge has dropped the merge's stamp, after its hours, the undo can't tell and keeps the cell.
-- If a still later merge has saved the whole row, the row is right, but an edit that comes back meets the carried cell as a change.
+| Case | What the undo does | Why |
+|---|---|---|
+| A repeat has dropped the merge's stamp. That takes the merge's hours, and the 24 in which an earlier merge may be retried | It keeps the bad file's cell | Only the stamp says which columns a merge lacked |
+| A still later merge has saved the whole row | An edit that comes back meets the carried cell, and then the whole row's, as changes. If that merge had `on_clash=file`, the edit is lost | The merges' log doesn't say so either, and the last stamp is the whole merge's |
+| The same, but the bad file ended the edit and left the cell alone | The same. With the default options the edit stays, and is listed as a clash | `MergeBuilder.trace` logs such a key's row with empty cells in the columns that the merge lacked |
+
+A purge was suspected of dropping the stamp too. It leaves no undo of an earlier upload, so it does no harm.
+
+## Why these are not fixed
+
+They were shown in the last hour before release 0.4.0, when its formats were settled. None of these options was built.
+
+| Option | What stands against it |
+|---|---|
+| Record the lacking columns in the trail, which lasts as long as an undo can come | It is the whole fix, but changes a stored format, and so needs a level |
+| Refuse an undo whenever a stamp is gone and a column was ever added | That refuses ordinary undos after a day of merges and repeats |
+| Keep stamps with lacking columns, and refuse a replay over a merge whose base is older than a column | It changes the commit, the compaction of stamps and the replay. A declared base would be refused needlessly, and a node of the preview would still drop the stamps |
+| Refuse a merge that lacks a column which a later file has filled | It is a few lines, but the manual says that open uploads follow a change of columns |
 
 ## Test
 
 `ColumnChangesTest.undoLeavesNoCellOfItsFileInAColumnThatALaterMergeLacked`, with the merge before the undo and during it. Both fail without the fix.
 `ColumnHistoriesTest` now demands the refusal just where the rows would be wrong, and the right rows elsewhere. The simulation's model allows it after any merge that lacked an older column.
+`undoLeavesNoCarriedCellThoughARepeatHasDroppedTheMergesStamp` and `editThatComesBackMeetsNoChangeInAColumnThatAMergeLacked`, in `ColumnChangesTest`, show the three open cases. They accept a refusal or the right row.
