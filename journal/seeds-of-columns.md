@@ -44,10 +44,20 @@ With six failures in 409 seeds, and none of their causes found more than three t
 - While tracing 7002008, I saw that an empty edit might be presumed agreed, and took that for too rare and too mild to fix. Two seeds met it within half an hour, and it could lose an edit.
 - The auditor compares each version's rows with the model's, but not its file. So an error in a file's cell can hide beneath an edit for a long time.
 
-## What is open
+## Purges of removed columns
 
-At b5e779321, seeds 0 to 9 meet a purge of a removed column only once, so the test plays on, and may run out of seeds. I suspect that the old files' open uploads hold up the purges.
-`experiments/columns/old-files-without-purges.patch` keeps the two apart. It has not been run.
+At b5e779321, seeds 0 to 9 met a purge of a removed column only once, so I feared that the test would run out of seeds. I suspected that the old files' open uploads held up the purges.
+`experiments/columns/old-files-without-purges.patch` keeps the two apart. Another model then played seeds 0 to 89 with and without it, on the engine of 70acd424e. None failed.
+
+| | Without the patch | With it |
+|---|---|---|
+| Seeds that met `purged columns` | 22 | 23 |
+| Seeds that met `ambiguous names` | 36 | 26 |
+| Seeds that met `upload over a column` | 82 | 81 |
+| Seeds that met `columns ok` | 90 | 90 |
+| Runs that would run out of seeds, of 20,000 drawn from those | 12 | 5 |
+
+So the first ten seeds were unlucky, and the patch makes one case rarer for little gain in the other. It was not taken. On that engine, seeds 0 to 14 meet every case often enough, whatever the fresh ones meet.
 
 ## For whoever plays many
 
