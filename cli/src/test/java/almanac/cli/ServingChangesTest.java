@@ -19,6 +19,9 @@ import almanac.server.node.ClusterCalls;
 import almanac.server.node.OperatorMap;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -175,7 +178,7 @@ class ServingChangesTest {
     }
 
     @Test
-    void removedNodeThatRunsOnAnswersNoRowsOverResp() throws Exception {
+    void removedNodeThatRunsOnAnswersNoRowsAndSendsClientsElsewhere() throws Exception {
         ClusterConfig config = cluster.config();
         NodeConfig removed = config.node("serve-2");
         try (ClusterCalls calls = new ClusterCalls(config, PeerNetwork.forOperator(config))) {
@@ -190,6 +193,12 @@ class ServingChangesTest {
                         .contains("-UNAVAILABLE " + Roster.RETIRED);
             }
         });
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest lookup = HttpRequest.newBuilder(removed.url().resolve("/v1/tenants/acme/tables/t/rows/a"))
+                    .header("Authorization", "Bearer " + config.adminToken())
+                    .build();
+            assertThat(http.send(lookup, BodyHandlers.ofString()).body()).contains(Roster.RETIRED, "\"stopping\":true");
+        }
     }
 
     private void changeASetting() throws IOException {

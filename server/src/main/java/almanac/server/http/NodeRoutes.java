@@ -9,6 +9,7 @@ import almanac.engine.Engine;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
+import almanac.server.config.Roster;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.Set;
@@ -92,7 +93,9 @@ final class NodeRoutes {
     static void requireWilling(Operations operations) {
         String refusal = operations.refusal();
         if (refusal != null) {
-            throw ErrorCode.UNAVAILABLE.because(refusal + ".").with("needs_operator", true);
+            AlmanacException unwilling =
+                    ErrorCode.UNAVAILABLE.because(refusal + ".").with("needs_operator", true);
+            throw refusal.equals(Roster.RETIRED) ? unwilling.with("stopping", true) : unwilling;
         }
     }
 
