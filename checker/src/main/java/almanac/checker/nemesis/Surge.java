@@ -233,14 +233,16 @@ final class Surge {
 
     private void checkReplies(BufferedReader replies) throws IOException {
         int place = 0;
+        String last = null;
         for (String reply = replies.readLine(); !"+OK".equals(reply); reply = replies.readLine()) {
             boolean isRefusal = reply != null && reply.startsWith("-TOO_MANY_REQUESTS ");
             boolean mayFail = place < 2 && reply != null && (isRefusal || reply.startsWith("-UNAVAILABLE "));
             if (!mayFail && !ANSWERS.get(place).equals(reply)) {
-                broken.add("the reply " + reply + " came in place of " + ANSWERS.get(place));
+                broken.add("the reply " + reply + " came in place of " + ANSWERS.get(place) + ", after " + last);
                 return;
             }
             refusedLookups.add(isRefusal ? 1 : 0);
+            last = reply;
             place = (place + 1) % ANSWERS.size();
         }
     }
