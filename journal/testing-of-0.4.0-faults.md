@@ -19,7 +19,7 @@ In the part `s3`, both `kill-at-commit` faults missed their aim, which makes `ch
 That fault waits 20 s for the workload's large table to commit an upload in parts. But that table's uploads are drawn at random, and most go in one request.
 In the 90 s that I looked at, it began eight uploads, and only two were in parts. So the fault meets its aim by chance. My first guess, that large uploads stop after a recovery, was wrong.
 
-The cure is for the fault to start such an upload itself, as the `stream_` faults do. That is not built. A longer wait would only make a miss rarer.
+The cure is for the fault to start such an upload itself, as the `stream_` faults do. That was built later. A longer wait would only have made a miss rarer.
 
 ## The full test run
 
