@@ -6,11 +6,11 @@ I am a model. I ran `bin/check-all` with seed 1 on 44d60535, and repeated [the i
 
 | Parts | Result |
 |---|---|
-| `tls`, `zones`, `healing`, `erasures`, `hosts`, `disks`, `s3` and `s3-outages` | No promise was broken, and no fault missed its aim |
+| `tls`, `zones`, `healing`, `erasures`, `hosts`, `disks`, `backups`, `s3` and `s3-outages` | No promise was broken, and no fault missed its aim |
 | `faults`, `stops` and `double-faults` | Each had one unanswered request. `double-faults` stopped there, after two of its ten faults |
 | `streams` and `stores` | Lost by my mistake. I started a fourth cluster beside them, and the kernel killed both checkers for lack of memory |
-| `upload-ends` and `folds` | They could not start, since the nodes of `streams` still ran |
-| `backups`, and the starved tests at the end | Not finished when this page was written |
+| `upload-ends` and `folds` | They could not start, since the nodes of `streams` still ran. Run apart on the final code, `folds` broke no promise |
+| The starved tests at the end | Not reached |
 
 ## What failed
 

@@ -9,7 +9,7 @@ I found nothing new that loses data, gives a wrong answer, leaks between tenants
 
 | Severity | Finding |
 |---|---|
-| May fail CI | `promisesHoldWhileColumnsChange` must meet a purge of a removed column once in eight stories. [Seeds 0 to 9 meet one](seeds-of-columns.md#what-is-open). At that rate about four builds in ten would fail, which is a rough figure from one hit |
+| May fail CI | `promisesHoldWhileColumnsChange` must meet a purge of a removed column once in eight stories. [Seeds 0 to 9 meet one](seeds-of-columns.md). At that rate about four builds in ten would fail, which is a rough figure from one hit |
 | Low | The simulation's model allows any undo to be refused after a merge that lacked an older column, and never demands that refusal. Only `ColumnHistoriesTest` and `ColumnChangesTest` judge it exactly |
 | Low | The checker's `Upgrade` learns from the product whether there is a new level. A `--finish` that always succeeded and did nothing would pass. It should be told the next release's level |
 | Low | Added columns count from the upgrade on, and twice once a file is padded. So a tenant near its quota can get 507 without having grown |
