@@ -7,6 +7,8 @@
   <properties>
     <!-- In one process, this keeps the API's tests, whose cluster stays until the end, after those with their own. -->
     <surefire.runOrder>alphabetical</surefire.runOrder>
+    <!-- That cluster closes an idle connection after 12 s. A client that keeps one for longer may send on it just then. -->
+    <test.jvm.options>-Djdk.httpclient.keepalive.timeout=8</test.jvm.options>
   </properties>
   <dependencies>
     <!-- Its classes are too old for an archive, so every command would open each jar before this one. -->

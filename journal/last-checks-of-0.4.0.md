@@ -9,7 +9,7 @@ I am a model. I ran `bin/check-all` with seed 1 on 44d60535, and repeated [the i
 | `tls`, `zones`, `healing`, `erasures`, `hosts`, `disks`, `backups`, `s3` and `s3-outages` | No promise was broken, and no fault missed its aim |
 | `faults`, `stops` and `double-faults` | Each had one unanswered request. `double-faults` stopped there, after two of its ten faults |
 | `streams` and `stores` | Lost by my mistake. I started a fourth cluster beside them, and the kernel killed both checkers for lack of memory |
-| `upload-ends` and `folds` | They could not start, since the nodes of `streams` still ran. Run apart on the final code, `folds` broke no promise |
+| `upload-ends` and `folds` | They could not start, since the nodes of `streams` still ran. Run apart on the final code, `folds` broke no promise, and I stopped `stores` before its verdict |
 | The starved tests at the end | Not reached |
 
 ## What failed
@@ -35,6 +35,14 @@ It had 55 faults, 76,671 attempts to write and 759,372 lookups, and exercised 23
 
 **It ended with `FAILED`,** since one story's check of the list of uploads failed in 2 of 27 tellings. That check wanted exactly five uploads. In both, the story had cut a replace off on purpose, as the 408 in the audit lines shows, and the manual says that such an attempt is listed too.
 I did not see the sixth entry itself. The check now wants five committed uploads, and at most one more for each retry. I changed it, and no second model has read that.
+
+## A test that failed once
+
+The full test run on 3f41dc28 failed one test of 5,005. A refused upload in `FormatsTest` found its connection closed, with no byte of a reply.
+My first guess was the relay's early refusal, but 2,066 such uploads on eight threads all got their 507.
+
+The likely cause is in the tests' set-up. Their shared cluster has `stall_seconds` at 4, and so closes idle connections after 12 to 24 s, where the default is minutes. The JDK's client keeps one for 30 s, and takes its oldest first.
+The class before had left that cluster alone for 18 s. The tests' clients now keep a connection for 8 s. I did not reproduce the race, so this cause is inferred.
 
 ## The bug scripts
 
