@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Engine;
 import almanac.engine.follow.Followers;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
@@ -40,7 +39,6 @@ final class FollowThread {
     /** On the connection's present loop. The parser is at its first command that follows, and all earlier replies have been written. */
     void takeOver(Channel channel, ChannelHandler former, Session session, RespParser parser, boolean hasInputEnded) {
         channel.config().setAutoRead(false);
-        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator());
         ChannelPipeline pipeline = channel.pipeline();
         FollowConnection connection = new FollowConnection(followers, session, parser, channel);
         // Vert.x's own handler comes last, and is bound to its loop.
