@@ -17,7 +17,7 @@ public record Levels(int lowest, int highest) {
     private static final Pattern TEXT = Pattern.compile("levels ([0-9]{1,9})-([0-9]{1,9})");
 
     /** Tests rewrite this text in the class file, to play another release. */
-    public static final Levels OWN = parse("levels 6-6").orElseThrow();
+    public static final Levels OWN = parse("levels 6-7").orElseThrow();
 
     /** The reverse of {@link #text}. */
     public static Optional<Levels> parse(String text) {

@@ -266,7 +266,7 @@ final class Auditor {
                 null,
                 Upload.Progress.open(""),
                 0,
-                Levels.FIRST);
+                Levels.OWN.highest());
     }
 
     private void moved(Ledger ledger, Pointer pointer) {

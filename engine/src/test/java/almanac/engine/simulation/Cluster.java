@@ -2,6 +2,7 @@ package almanac.engine.simulation;
 
 import almanac.engine.cluster.Member;
 import almanac.engine.cluster.RemoteZones;
+import almanac.engine.core.Levels;
 import almanac.engine.core.Role;
 import almanac.engine.core.Settings;
 import java.util.List;
@@ -65,6 +66,11 @@ final class Cluster {
     }
 
     Cluster(Life outside, Settings settings, int rowsPerChunk, List<Member> members, RemoteZones remote) {
+        this(outside, settings, rowsPerChunk, members, remote, Levels.OWN.highest());
+    }
+
+    /** @param level below the highest for a cluster whose upgrade isn't finished */
+    Cluster(Life outside, Settings settings, int rowsPerChunk, List<Member> members, RemoteZones remote, int level) {
         this.remote = remote;
         this.members = members;
         this.outside = outside;
@@ -74,6 +80,7 @@ final class Cluster {
         network = new Network(world);
         members.stream().filter(member -> member.zone().equals("far")).forEach(member -> network.far.add(member.id()));
         pointers = new FakePointers(world, network);
+        pointers.startAt(level);
         objects = new FakeObjects(world, network);
         machines = members.stream().map(member -> new Machine(this, member)).toList();
         machines.forEach(Machine::start);

@@ -1,6 +1,7 @@
 package almanac.engine.simulation;
 
 import almanac.engine.catalog.Family;
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Shares;
 import almanac.engine.port.PointerStore;
 import java.util.ArrayList;
@@ -34,6 +35,14 @@ final class FakePointers {
     FakePointers(World world, Network network) {
         this.world = world;
         this.network = network;
+    }
+
+    /** Writes the level as a cold start does, before any node runs. */
+    void startAt(int level) {
+        apply(new PointerStore.Swap(
+                List.of(),
+                List.of(new PointerStore.Update(
+                        Level.FAMILY.key(""), Level.FAMILY.encoder().apply(new Level(level))))));
     }
 
     /** The watcher sees the changes of each swap at the moment that it applies. */

@@ -23,8 +23,8 @@ import java.util.Map;
  * node goes back. Nothing here refuses the older release's calls, so the engine is safe without the server's handshake.
  */
 final class Upgrader {
-    static final int OLD = Levels.OWN.highest();
-    static final int NEW = OLD + 1;
+    static final int OLD = Levels.OWN.lowest();
+    static final int NEW = Levels.OWN.highest();
     private static final Levels OLDER = new Levels(OLD, OLD);
     private static final Levels NEWER = new Levels(OLD, NEW);
 
