@@ -212,7 +212,7 @@ public final class TableCommands {
 
     @Command(
             name = "drop",
-            description = {"Drop a table.", "`restore` brings it back for as long as its history lasts."},
+            description = {"Drop a table.", "`restore` brings it back for seven days (`undo_seconds`)."},
             footer = "  almanac table drop acme/prices")
     static final class Drop extends TableCommand {
         @Mixin

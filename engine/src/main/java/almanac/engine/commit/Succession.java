@@ -16,7 +16,6 @@ import almanac.format.keyed.Run;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Deliveries;
-import almanac.format.snapshot.Kept;
 import almanac.format.snapshot.Lineage;
 import almanac.format.snapshot.Standing;
 import almanac.format.snapshot.Table;
@@ -91,14 +90,7 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
         Lineage next = upload.plan() instanceof UploadPlan.Restore
                 ? was.restored(tenure(version, 0))
                 : was.replaced(tenure(version, 0));
-        Stream<Kept> ended = table.exists() ? Stream.of(Kept.of(table, draft.revision())) : Stream.empty();
-        return draft.nextBase(content)
-                .with(next)
-                .keeping(
-                        Stream.concat(ended, history.kept(table).stream())
-                                .limit(node.settings().pastUploads())
-                                .toList(),
-                        table.base());
+        return draft.nextBase(content).with(next).keeping(history.keptAfter(table, draft.revision()), table.base());
     }
 
     private Tenure tenure(long version, int ownMerges) {

@@ -106,7 +106,9 @@ final class TableOperations {
         ColumnSuccession columns = ColumnSuccession.of(draft, placement, null, false);
         Placement had = DraftPlacement.withRules(node.placement(draft.name()), columns.rules());
         Base.Dropped dropped = new Base.Dropped(Placement.FAMILY.encoder().apply(had.heldBy(List.of())));
-        Base base = draft.nextBase(dropped).keeping(history.kept(table), table.base());
+        // An abandoned version may be unreadable, and keeping it would hold up the erasures beside its damaged files.
+        List<Kept> kept = request.abandonsHistory() ? history.kept(table) : history.keptAfter(table, draft.revision());
+        Base base = draft.nextBase(dropped).keeping(kept, table.base());
         draft.replace(Commit.Kind.DROP, request, columns.applyTo(base, ColumnHistory.Cause.FILE, 0));
         placement.remove();
         return new Outcome.Committed(draft.table().version());

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a table's versions. A version is retained while the horizon hasn't passed the commit that followed it. */
@@ -188,6 +189,14 @@ public final class History {
     /** The versions that can be read whatever the history has, newest first. */
     public List<Kept> kept(Table current) {
         return current.lineage().keptSince(undoExpiredBefore());
+    }
+
+    /** Those that are kept once a new file or a drop at that revision has ended the table's tenure. */
+    public List<Kept> keptAfter(Table ended, long revision) {
+        return Stream.concat(
+                        ended.exists() ? Stream.of(Kept.of(ended, revision)) : Stream.empty(), kept(ended).stream())
+                .limit(node.settings().pastUploads())
+                .toList();
     }
 
     /** Whether the upload that began the table's tenure can be undone whatever the history has. */

@@ -39,12 +39,30 @@ class KeptVersionsTest {
             scene.outside.sleep(5 * Scene.SHORT_HISTORY_MILLIS);
             restartAll(scene);
 
-            for (long version = 1; version <= 3; version++) {
+            for (long version = 2; version <= 4; version++) {
                 assertThat(Scene.lines(scene.outside.await(scene.export(version, 0))))
                         .contains("k5,v" + version);
             }
-            scene.restore(1);
-            assertThat(scene.rows()).contains("k5,v1");
+            scene.restore(2);
+            assertThat(scene.rows()).contains("k5,v2");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void droppedTableComesBackWithItsMergesAndEditsAfterTheHistoryHasExpired(boolean isLarge) {
+        Scene.withLateUndos(isLarge, scene -> {
+            scene.replace("", file(3, "1"));
+            scene.replace("mode=merge", "id,a", "k1,merged");
+            long last = scene.patch("k0", "a=mine");
+            scene.drop();
+            scene.outside.sleep(5 * Scene.SHORT_HISTORY_MILLIS);
+            restartAll(scene);
+
+            scene.restore(last);
+
+            assertThat(scene.rows()).containsExactly("k0,mine", "k1,merged", "k2,1");
+            scene.settle();
         });
     }
 

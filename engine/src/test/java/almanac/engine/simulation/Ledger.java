@@ -210,11 +210,10 @@ final class Ledger {
         return mayHaveLeftHistory(version) && !isKept(version);
     }
 
-    /** Whether it is just before one of the last replaces, and is owed beyond the history. */
+    /** Whether it is just before one of the last replaces or drops, and is owed beyond the history. */
     boolean isKept(long version) {
-        List<Long> later = replacements.stream()
-                .filter(ended -> ended > version && at(ended).exists())
-                .toList();
+        List<Long> later =
+                replacements.stream().filter(ended -> ended > version).toList();
         return later.contains(version + 1)
                 && later.size() <= cluster.settings.pastUploads()
                 && version >= lastPurged().version()
