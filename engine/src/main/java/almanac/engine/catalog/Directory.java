@@ -68,6 +68,9 @@ public final class Directory {
     /** For tables by their hash, a revision since which the mirror has heard of no change to their whereabouts. */
     private final long[] settledSince = new long[BUCKETS];
 
+    /** By the same hash, a revision that covers every drop that it may have told of. */
+    private final long[] droppedBy = new long[BUCKETS];
+
     private long newestFound;
 
     public Directory(Scheduler scheduler, Catalog catalog, Members members, Calls calls, long mostBytes) {
@@ -80,6 +83,7 @@ public final class Directory {
 
     /** Before the catalog starts. */
     public void start() {
+        catalog.onChange(this::noteIfDropped);
         if (catalog.isWhole()) {
             calls.answer(Ask.class, this::answer);
         } else {
@@ -146,6 +150,27 @@ public final class Directory {
         return Math.max(catalog.revision(), newestFound);
     }
 
+    /** A copy that is short of this revision may have rows of a table that this node has called absent. Tasks only. */
+    public long droppedBy(TableName table) {
+        return droppedBy[bucket(table)];
+    }
+
+    private void noteIfDropped(String key) {
+        if (key.startsWith(Pointer.FAMILY.prefix())) {
+            String name = key.substring(Pointer.FAMILY.prefix().length());
+            Versioned<Pointer> pointer = catalog.read(Pointer.FAMILY, name);
+            if (pointer.value() != null
+                    && !pointer.get().exists()
+                    && pointer.get().version() > 0) {
+                noteDrop(TableName.parse(name), pointer.generation());
+            }
+        }
+    }
+
+    private void noteDrop(TableName table, long revision) {
+        droppedBy[bucket(table)] = Math.max(droppedBy(table), revision);
+    }
+
     private Found answer(Ask ask) {
         if (!catalog.awaitUntil(() -> catalog.hasSynced() && catalog.revision() >= ask.least(), FIND_MILLIS)) {
             throw ErrorCode.UNAVAILABLE.because("This node's mirror is behind.");
@@ -172,6 +197,10 @@ public final class Directory {
 
     private Found remember(TableName table, Found found) {
         newestFound = Math.max(newestFound, found.revision());
+        if (!found.whereabouts().exists()) {
+            // A mirror that has come as far has heard of any drop.
+            noteDrop(table, found.revision() > catalog.revision() ? found.revision() : settledSince[bucket(table)]);
+        }
         if (found.revision() >= settledSince[bucket(table)] && !isMirrored(table)) {
             remembered.computeIfAbsent(table, this::enter).whereabouts = found.whereabouts();
             while (sweep.size() > mostTables) {

@@ -71,7 +71,8 @@ final class OtherCopies {
             HolderOrder order) {
         this.order = order;
         this.floors = floors;
-        this.minRevision = floors.of(lookup.table()).revision();
+        this.minRevision =
+                Math.max(floors.of(lookup.table()).revision(), node.directory().droppedBy(lookup.table()));
         this.node = node;
         this.lookup = lookup;
         this.allowance = allowance;

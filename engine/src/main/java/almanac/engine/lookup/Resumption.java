@@ -208,12 +208,13 @@ public final class Resumption implements Standstills, FloorNotes {
         return !catalog.hasSynced() && inherited.contains(fingerprint(table, generation));
     }
 
-    private long fingerprint(TableName table, long generation) {
+    private static long fingerprint(TableName table, long generation) {
         return hash(table + " " + generation) | 1;
     }
 
-    private long hash(String text) {
-        return new KeyHash(node.settings().seed()).of(text.getBytes(UTF_8));
+    /** The next process must find the same places, whatever its settings are. */
+    private static long hash(String text) {
+        return new KeyHash(0).of(text.getBytes(UTF_8));
     }
 
     /** Once the mirror shows a drop, any thread may call the table absent. */

@@ -31,7 +31,7 @@ import java.util.stream.LongStream;
  */
 final class Watermark {
 
-    private static final long FORMAT = 3;
+    private static final long FORMAT = 4;
 
     /** There are two logs, which are filled in turn. One holds about a second of 4,000 commits. */
     static final int LOG_BYTES = 384 << 10;

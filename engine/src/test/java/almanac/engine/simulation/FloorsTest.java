@@ -306,6 +306,53 @@ class FloorsTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void tableThatANodeHasCalledAbsentDoesNotReturnWithItsName(boolean hasOnlyAShare, boolean isRestored) {
+        Scene.wide(scene -> {
+            scene.replace("", file(4, "1"));
+            scene.outside.sleep(2000);
+            List<String> holders = scene.front.engine.node().placement(TABLE).holders();
+            Machine asked = hasOnlyAShare
+                    ? scene.cluster.with(Role.SERVE).stream()
+                            .filter(machine -> !holders.contains(machine.id))
+                            .findFirst()
+                            .orElseThrow()
+                    : scene.cluster.machine("commit-1");
+            assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(1);
+            Network.Hold news = scene.network.holdReplies(
+                    starting("feed").and(message -> message.from().equals(holders.getFirst())));
+            long dropped = scene.drop();
+            assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> versionFrom(scene, asked, TABLE, dropped));
+
+            long again = isRestored
+                    ? scene.restore(1)
+                    : scene.replace("", file(4, "again")).version();
+            scene.outside.sleep(500);
+            holders.stream().skip(1).map(scene.cluster::machine).forEach(scene::isolate);
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, asked, TABLE, 0));
+            news.release();
+            scene.outside.sleep(5000);
+            assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(again);
+        });
+    }
+
+    @Test
+    void floorOutlastsARotationOfTheSecret() {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine(BEHIND);
+            Machine lender = leaveALenderBehindToo(scene);
+            assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
+
+            scene.cluster.settings =
+                    Scene.settings(8, Scene.SHORT_HISTORY_MILLIS, Scene.SHORT_HISTORY_MILLIS, Scene.TINY);
+            restartBeside(scene, lender, asked);
+
+            assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(2);
+        });
+    }
+
     private static void isolateAllBut(Scene scene, String... ids) {
         scene.cluster.machines.stream()
                 .filter(machine -> !List.of(ids).contains(machine.id))

@@ -141,8 +141,12 @@ final class Scene {
     }
 
     private static Settings settings(long historyMillis, long undoMillis, Settings.Sizes sizes) {
+        return settings(7, historyMillis, undoMillis, sizes);
+    }
+
+    static Settings settings(long seed, long historyMillis, long undoMillis, Settings.Sizes sizes) {
         return new Settings(
-                7,
+                seed,
                 historyMillis,
                 undoMillis,
                 DAY_MILLIS,
