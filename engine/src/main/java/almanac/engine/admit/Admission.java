@@ -61,7 +61,7 @@ public final class Admission {
 
     /** Completes, on any thread, when the work may begin. Fails with 429 or 503 if it must not. */
     public CompletableFuture<FairQueue.Place> admit(Ticket ticket) {
-        return queueOf(ticket.work()).enter(ticket.tenant(), ticket.weight(), ticket.deadlineMillis());
+        return queueOf(ticket.work()).enter(ticket);
     }
 
     /** For one event loop. */

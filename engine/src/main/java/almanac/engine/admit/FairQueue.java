@@ -23,6 +23,9 @@ import java.util.function.Supplier;
  * Where work waits until a {@link Limit} lets it begin. The tenant with the least in hand goes next, with its oldest work. Under
  * {@linkplain StandingQueue overload} it goes with its newest, whose client is the likeliest to be still waiting. Work is refused once it has waited too long,
  * or its deadline has passed. Any thread.
+ *
+ * <p>Work that has been {@linkplain Limit#leadMillis overtaken} waits for something of its own, such as a lost copy. It goes on, but
+ * gives up its place.
  */
 public final class FairQueue {
     /** Refusals that are put off are looked at again after so long. */
@@ -35,6 +38,11 @@ public final class FairQueue {
     public interface Limit {
         /** @param held what this work's tenant has in hand */
         boolean admits(Load load, long held, long weight);
+
+        /** Work is overtaken when other work ends that began more than so long after it. */
+        default long leadMillis() {
+            return Long.MAX_VALUE;
+        }
 
         /** {@code inHand} is what remains. */
         default void ended(Place place, long inHand, long nowMillis) {}
@@ -74,7 +82,7 @@ public final class FairQueue {
         }
 
         String tenant() {
-            return line.tenant;
+            return line.name.tenant();
         }
 
         /** Begins the work, and closes the place when that has ended. */
@@ -100,9 +108,12 @@ public final class FairQueue {
         }
     }
 
+    /** A tenant's edits that read rows have a line of their own, so that its puts never stand behind those that wait for a copy. */
+    private record LineName(String tenant, boolean readsRows) {}
+
     /** One tenant's work. */
     private static final class Line {
-        final String tenant;
+        final LineName name;
         final SequencedSet<Place> waiting = new LinkedHashSet<>(0);
         long held;
 
@@ -112,8 +123,8 @@ public final class FairQueue {
         /** When its work last began or ended, in {@linkplain StandingQueue#workedMillis working time}. */
         long movedAtMillis;
 
-        Line(String tenant) {
-            this.tenant = tenant;
+        Line(LineName name) {
+            this.name = name;
         }
     }
 
@@ -128,7 +139,7 @@ public final class FairQueue {
     private final CompletionException missed = new CompletionException(Deadlines.missed());
 
     /** Of the tenants that have work in hand or waiting. */
-    private final Map<String, Line> lines = new HashMap<>();
+    private final Map<LineName, Line> lines = new HashMap<>();
 
     /** Those in which work waits. A line is taken out before its place in the order changes. */
     private final NavigableSet<Line> nextFirst =
@@ -137,6 +148,9 @@ public final class FairQueue {
     private final SequencedSet<Place> oldestFirst = new LinkedHashSet<>();
     private final NavigableSet<Place> byDeadline = new TreeSet<>(
             comparingLong((Place place) -> place.deadlineMillis).thenComparingLong(place -> place.number));
+
+    /** In the order in which they began. */
+    private final SequencedSet<Place> begun = new LinkedHashSet<>();
 
     /** Completions, which run outside the lock. */
     private final Deque<Runnable> decided = new ArrayDeque<>();
@@ -189,12 +203,20 @@ public final class FairQueue {
         return enter(tenant, 1).thenCompose(place -> place.during(call));
     }
 
+    CompletableFuture<Place> enter(Ticket ticket) {
+        return enter(new LineName(ticket.tenant(), ticket.readsRows()), ticket.weight(), ticket.deadlineMillis());
+    }
+
     CompletableFuture<Place> enter(String tenant, long weight, long deadlineMillis) {
+        return enter(new LineName(tenant, false), weight, deadlineMillis);
+    }
+
+    private CompletableFuture<Place> enter(LineName name, long weight, long deadlineMillis) {
         Place place;
         synchronized (this) {
             long nowMillis = clock.millis();
             overload.endIfCalm(nowMillis);
-            place = new Place(lines.computeIfAbsent(tenant, Line::new), weight, nowMillis, deadlineMillis);
+            place = new Place(lines.computeIfAbsent(name, Line::new), weight, nowMillis, deadlineMillis);
             requests++;
             if (!hasWaiting && nowMillis < deadlineMillis && admits(place)) {
                 begin(place, nowMillis);
@@ -218,6 +240,7 @@ public final class FairQueue {
     private void begin(Place place, long nowMillis) {
         place.startMillis = nowMillis;
         place.inHandAtStart = inHand;
+        begun.add(place);
         hold(place.line, place.weight);
     }
 
@@ -225,16 +248,24 @@ public final class FairQueue {
         if (place.isClosed) {
             return;
         }
-        place.isClosed = true;
         long nowMillis = clock.millis();
-        hold(place.line, -place.weight);
-        forget(place);
+        release(place);
         if (wasDone) {
+            while (!begun.isEmpty() && place.startMillis - begun.getFirst().startMillis > limit.leadMillis()) {
+                release(begun.getFirst());
+            }
             limit.ended(place, inHand, nowMillis);
         }
         overload.endIfCalm(nowMillis);
         overload.ended(nowMillis, requests, hasWaiting ? nowMillis - oldestFirst.getFirst().sinceMillis : 0);
         decide(nowMillis);
+    }
+
+    private void release(Place place) {
+        place.isClosed = true;
+        begun.remove(place);
+        hold(place.line, -place.weight);
+        forget(place);
     }
 
     private void hold(Line line, long more) {
@@ -261,7 +292,7 @@ public final class FairQueue {
         while (!nextFirst.isEmpty()) {
             SequencedSet<Place> waiting = nextFirst.first().waiting;
             Place next = overload.isOn() ? waiting.getLast() : waiting.getFirst();
-            if (!admits(next)) {
+            if (!admits(next) && !mayOvertake(next, nowMillis)) {
                 break;
             }
             if (overload.isStale(nowMillis - next.sinceMillis)) {
@@ -282,6 +313,11 @@ public final class FairQueue {
         if (hasWaiting) {
             setAlarm(nowMillis);
         }
+    }
+
+    /** Work that fills every place can be overtaken only if some other begins. */
+    private boolean mayOvertake(Place place, long nowMillis) {
+        return place.line.held == 0 && !begun.isEmpty() && nowMillis - begun.getLast().startMillis > limit.leadMillis();
     }
 
     /** A pause holds up all tenants, and is waited out. One whose own work is stuck while others' ends hears of that sooner. */
@@ -345,7 +381,7 @@ public final class FairQueue {
 
     private void forget(Place place) {
         if (place.line.held == 0 && place.line.waiting.isEmpty()) {
-            lines.remove(place.line.tenant, place.line);
+            lines.remove(place.line.name, place.line);
         }
         requests--;
     }

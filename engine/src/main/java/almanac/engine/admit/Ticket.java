@@ -6,9 +6,14 @@ package almanac.engine.admit;
  *
  * @param bytes about the size of what it asks for
  * @param deadlineMillis see {@link Deadlines}
+ * @param readsRows whether it is an edit that needs its row, and so may have to wait for a copy of its table
  */
-public record Ticket(String tenant, Work work, long bytes, long deadlineMillis) {
+public record Ticket(String tenant, Work work, long bytes, long deadlineMillis, boolean readsRows) {
     private static final int BYTES_PER_WEIGHT = 1024;
+
+    public Ticket(String tenant, Work work, long bytes, long deadlineMillis) {
+        this(tenant, work, bytes, deadlineMillis, false);
+    }
 
     /** In units of the smallest request. Even the largest leaves room for a few beside it, which the budget bounds. */
     long weight() {

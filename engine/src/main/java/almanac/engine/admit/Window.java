@@ -21,14 +21,19 @@ final class Window implements FairQueue.Limit {
     /** Commits end in bursts, so one review's rate can be half or twice the next one's. It is averaged over about so long. */
     private static final double RATE_MILLIS = 600;
 
-    /** A tenant that has been alone for so long delays nobody else, and may take ten times the delay. */
+    /** A tenant that has been alone for so long delays nobody else, and may take {@link #LONE_DELAYS} times the delay. */
     private static final long ALONE_MILLIS = 2000;
+
+    private static final int LONE_DELAYS = 10;
 
     private final long delayMillis;
     private final StandingQueue overload;
     private final BooleanSupplier mustYield;
 
     private long width = NARROWEST;
+
+    /** The time for which the width was chosen. */
+    private double mayTakeMillis;
 
     /** Weight for each millisecond, lately and at its recent best. */
     private double rate;
@@ -86,6 +91,12 @@ final class Window implements FairQueue.Limit {
         return admits;
     }
 
+    /** Long enough that work which merely queues is never overtaken, and that what passes this way is under half of the window's rate. */
+    @Override
+    public long leadMillis() {
+        return Math.max(LONE_DELAYS * delayMillis, (long) (2 * mayTakeMillis));
+    }
+
     @Override
     public void ended(FairQueue.Place place, long inHand, long nowMillis) {
         long millis = nowMillis - place.startMillis;
@@ -122,8 +133,8 @@ final class Window implements FairQueue.Limit {
         boolean fell = Math.max(rate, lastRate) < 0.6 * earlierRate && !overload.isStarved(nowMillis);
         learnTimes(meanMillis, wasTight && fell, wasTight && width == NARROWEST);
 
-        long mayQueueMillis = nowMillis - sharedAtMillis > ALONE_MILLIS ? 10 * delayMillis : delayMillis;
-        double mayTakeMillis = mayQueueMillis + 1.5 * Math.max(idleMillis, slowMillis);
+        long mayQueueMillis = nowMillis - sharedAtMillis > ALONE_MILLIS ? LONE_DELAYS * delayMillis : delayMillis;
+        mayTakeMillis = mayQueueMillis + 1.5 * Math.max(idleMillis, slowMillis);
         // The average lags while the window opens.
         boolean opens = wasLimit && meanMillis < 0.7 * mayTakeMillis;
         rate = opens ? Math.max(rate, lastRate) : rate;

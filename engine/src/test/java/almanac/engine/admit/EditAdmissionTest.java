@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A committer that takes 0.1 ms for each edit, one after another, and answers some time later. */
 class EditAdmissionTest {
@@ -197,6 +199,50 @@ class EditAdmissionTest {
         assertThat(others).allMatch(edit -> edit.outcome().resultNow());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {240, 3000})
+    void patchesThatWaitForALostCopyHoldUpNoOtherEdit(int perSecond) {
+        sendQuietEdits();
+        List<Long> ownMillis = new ArrayList<>();
+        for (int millis = 0; millis < 15_000; millis += 20) {
+            after(1000L * millis, () -> timePut("large", ownMillis));
+        }
+        for (int number = 0; number < 8 * perSecond; number++) {
+            after(2_000_000 + number * 1_000_000L / perSecond, () -> patchThatWaits("large", 8000));
+        }
+        run();
+
+        assertThat(ownMillis).hasSize(750).allMatch(millis -> millis < 100);
+        assertThat(quietMillis).hasSizeGreaterThan(990 * SECONDS).allMatch(millis -> millis < 100);
+    }
+
+    @Test
+    void patchesThatWaitLeaveTheirLineToTheTenantsOtherTables() {
+        sendQuietEdits();
+        for (int number = 0; number < 8 * 240; number++) {
+            after(number * 1_000_000L / 240, () -> patchThatWaits("large", 8000));
+        }
+        List<Long> endMillis = new ArrayList<>();
+        after(5_000_000, () -> patchThatWaits("large", 10).thenRun(() -> endMillis.add(nowMillis())));
+        run();
+
+        assertThat(endMillis).singleElement().matches(millis -> millis < 5100);
+    }
+
+    @Test
+    void crowdOfTenantsWhoseEditsAllWaitDoesNotShutOutTheNext() {
+        for (int number = 0; number < 20_000; number++) {
+            String tenant = "large" + number % 300;
+            after(250L * number, () -> patchThatWaits(tenant, 9000));
+        }
+        sendAtRate(100, 0, 2, () -> "early");
+        List<Long> lateMillis = new ArrayList<>();
+        after(4_000_000, () -> timePut("late", lateMillis));
+        run();
+
+        assertThat(lateMillis).singleElement().matches(millis -> millis < 500);
+    }
+
     @Test
     void quietTenantDoesNotSlowABusyOneOnAStoreWithJitter() {
         answerMicros = 60_000;
@@ -294,6 +340,22 @@ class EditAdmissionTest {
         edit.outcome().thenRun(() -> quietMillis.add(nowMillis() - edit.sinceMillis()));
         committer.accept(edit);
         after(1000, this::sendQuietEdits);
+    }
+
+    private void timePut(String tenant, List<Long> takenMillis) {
+        Edit put = edit(tenant);
+        put.outcome().thenRun(() -> takenMillis.add(nowMillis() - put.sinceMillis()));
+        committer.accept(put);
+    }
+
+    /** It takes none of the committer's time. */
+    private CompletableFuture<Boolean> patchThatWaits(String tenant, long millis) {
+        return queue.enter(new Ticket(tenant, Work.EDIT, 0, Deadlines.NONE, /* readsRows= */ true))
+                .thenCompose(place -> place.during(() -> {
+                    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+                    after(1000 * millis, () -> outcome.complete(true));
+                    return outcome;
+                }));
     }
 
     private void flood() {

@@ -2,7 +2,6 @@ package almanac.server.http;
 
 import almanac.engine.Engine;
 import almanac.engine.Tables;
-import almanac.engine.admit.Work;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
@@ -101,10 +100,10 @@ final class EditRoutes {
     }
 
     private CompletableFuture<Reply> save(Exchange exchange, List<Edit> edits) {
-        return exchange.admit(
-                        Work.EDIT,
+        return exchange.admitEdits(
                         exchange.table().tenant(),
                         Write.bytesOf(edits),
+                        edits.stream().anyMatch(Edit::readsRow),
                         () -> engine.tables()
                                 .edit(
                                         exchange.table(),

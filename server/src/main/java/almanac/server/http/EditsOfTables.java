@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.Engine;
 import almanac.engine.admit.Budget;
-import almanac.engine.admit.Work;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
+import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.ManyEdits;
 import almanac.engine.tenant.Grant.Access;
 import almanac.format.bytes.Encoder;
@@ -61,10 +61,10 @@ final class EditsOfTables {
                             () -> read(items, sender, none), isFew ? Runnable::run : workers)
                     .thenCompose(edits -> engine.run(() -> edits.save(exchange.deadlineMillis())));
             long bytes = Math.max(exchange.contentLength(), (long) EDIT_BYTES * items.size());
-            return exchange.admit(
-                            Work.EDIT,
+            return exchange.admitEdits(
                             payerOf(items),
                             bytes,
+                            items.stream().anyMatch(EditsOfTables::readsRow),
                             () -> save.apply(engine.tables().manyEdits()))
                     .exceptionallyCompose(failure -> save.apply(turnedAway(failure)))
                     .thenApplyAsync(EditsOfTables::reply, isFew ? exchange::onLoop : workers);
@@ -82,6 +82,15 @@ final class EditsOfTables {
         return requireNonNullElse(
                 exchange.grant().tenant(),
                 tenants.size() == 1 ? tenants.iterator().next() : Budget.ALL_TENANTS);
+    }
+
+    /** As {@link Edit#readsRow}, for an edit that is yet to be read. It only chooses a line to wait in. */
+    private static boolean readsRow(@Nullable Object item) {
+        return item instanceof Map<?, ?> edit
+                && ("patch".equals(edit.get("op"))
+                        || "expire".equals(edit.get("op"))
+                        || edit.containsKey("if_match")
+                        || Boolean.TRUE.equals(edit.get("if_absent")));
     }
 
     /** Overload is told in each edit's result. Any other failure is thrown. */

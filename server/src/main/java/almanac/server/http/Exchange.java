@@ -152,13 +152,14 @@ final class Exchange {
     }
 
     /**
-     * Begins work once it is {@linkplain Admission admitted}, which is on the loop if it had to wait. Or fails with 429 or 503, having begun
+     * Begins a write of edits once it is {@linkplain Admission admitted}, which is on the loop if it had to wait. Or fails with 429 or 503, having begun
      * nothing. Any thread.
      *
      * @param bytes about the size of what it asks for
      */
-    <T> CompletableFuture<T> admit(Work work, String tenant, long bytes, Supplier<CompletableFuture<T>> begin) {
-        return admission.during(this, new Ticket(tenant, work, bytes, deadlineMillis), begin);
+    <T> CompletableFuture<T> admitEdits(
+            String tenant, long bytes, boolean readsRows, Supplier<CompletableFuture<T>> begin) {
+        return admission.during(this, new Ticket(tenant, Work.EDIT, bytes, deadlineMillis, readsRows), begin);
     }
 
     /** Runs a task in its turn among the tenant's heavy work. Any thread. */
