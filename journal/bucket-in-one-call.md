@@ -1,5 +1,7 @@
 # An edit on a bucket waits for one call
 
+**This was reversed.** A proxy that led to an empty server for a second [had an edit confirmed and its table damaged](bugs/oper4-1.md). The argument below rests on a time within which a fault can't happen.
+
 A model designed and built this, and wrote this page. The machine was shared, so the times are rough. It changes the fix of [an emptied bucket](bugs/emptied-bucket-takes-puts.md).
 
 **Problem.** Each put was followed by a `HEAD` of the bucket's mark, in series. That guards against two things: a server that has come back without its volume, and a second group that has taken the bucket.

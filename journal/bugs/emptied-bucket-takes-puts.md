@@ -3,7 +3,7 @@
 Names: the first remainder of ops1-5
 State: fixed
 
-The `HEAD` of an edit has since [moved beside its put](../bucket-in-one-call.md).
+A speed-up [brought it back](oper4-1.md), and was undone.
 
 ## Who found it
 

@@ -69,10 +69,6 @@ final class BucketMark implements StoreMarks {
         isExpected = true;
     }
 
-    boolean isExpected() {
-        return isExpected;
-    }
-
     /**
      * A server that comes back without its volume takes any put and lacks every object, so a change, a listing or a miss
      * counts only if the mark is beside it. A caller that never had the mark, such as a recovery, isn't held to that.

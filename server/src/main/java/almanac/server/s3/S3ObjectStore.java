@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -57,9 +56,6 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private static final Executor IN_A_MOMENT = CompletableFuture.delayedExecutor(1, MILLISECONDS, Runnable::run);
     private static final long FULL_FOR_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** No server stops and comes back without its volume in so short a time. */
-    private static final long BESIDE_NANOS = Duration.ofMillis(250).toNanos();
-
     private record Connections(S3Client client, ExecutorService threads, Duration patience) {
         Connections(S3Settings settings, String name, int count, Duration silence, Duration patience) {
             this(settings.client(count, silence), Threads.pool(name, count), patience);
@@ -87,7 +83,6 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private final Connections bulk;
     private final JoinedGets promptGets = joinedGets(Lane.PROMPT);
     private final JoinedGets bulkGets = joinedGets(Lane.BULK);
-    private final MarkSightings sightings = new MarkSightings(this::lookForMark);
     private volatile boolean mayHideSegments = true;
     /** Whether the last put was forbidden, as with keys that can only read. Meanwhile reads prove nothing. */
     private volatile boolean isDenied;
@@ -126,32 +121,21 @@ public final class S3ObjectStore implements ClosableObjectStore {
         // Not fromBytes, which copies the array.
         RequestBody body =
                 RequestBody.fromContentProvider(() -> open(content), content.length(), "application/octet-stream");
-        if (lane == Lane.BULK || !mark.isExpected()) {
-            return run(lane, name, client -> {
-                put(client, name, body, limit(lane));
-                mark.requireStillThere(client, limit(lane));
-            });
-        }
-        long askedNanos = System.nanoTime();
-        AtomicInteger attempts = new AtomicInteger();
-        CompletableFuture<Boolean> savedAtOnce = call(lane, name, client -> {
-            put(
-                    client,
-                    name,
-                    body,
-                    limit(lane).andThen(request -> request.putExecutionAttribute(Attempts.COUNTER, attempts)));
-            return attempts.get() == 1 && System.nanoTime() - askedNanos < BESIDE_NANOS;
+        return run(lane, name, client -> {
+            put(client, name, body, limit(lane));
+            mark.requireStillThere(client, limit(lane));
+            requireArrived(client, name, lane);
         });
-        CompletableFuture<Void> seen = sightings.next();
-        // A put that was slow or sent again may have met another server than an earlier look did.
-        return savedAtOnce.thenCompose(atOnce -> atOnce ? seen : lookForMark(() -> {}));
     }
 
-    private CompletableFuture<Void> lookForMark(Runnable beforeSending) {
-        return run(Lane.PROMPT, BucketMark.NAME, client -> {
-            beforeSending.run();
-            mark.requireStillThere(client, limit(Lane.PROMPT));
-        });
+    /** After the mark, and not beside it: a proxy might switch back from an empty server between two calls that left together. */
+    private void requireArrived(S3Client client, String name, Lane lane) {
+        try {
+            client.headObject(head -> head.bucket(bucket).key(root + name).overrideConfiguration(limit(lane)));
+        } catch (NoSuchKeyException _) {
+            throw ErrorCode.UNAVAILABLE.because("S3 confirmed " + name
+                    + ", and then didn't have it; check that the s3_endpoint leads to one server only");
+        }
     }
 
     private void put(
@@ -244,8 +228,10 @@ public final class S3ObjectStore implements ClosableObjectStore {
     public CompletableFuture<Void> delete(List<String> names) {
         names.forEach(ObjectRules::checkName);
         CompletableFuture<Void> deleted = run(Lane.BULK, "", client -> {
+            // On both sides of the mark, since a bucket that is empty for a moment confirms any deletion.
             delete(client, names);
             mark.requireStillThere(client, limit(Lane.BULK));
+            delete(client, names);
             if (names.stream().anyMatch(ObjectNames::isNestedForm) || mayHideSegments) {
                 mayHideSegments = true;
                 deleteHiddenSegments(client);
@@ -416,9 +402,11 @@ public final class S3ObjectStore implements ClosableObjectStore {
         CompletableFuture<T> call = Threads.submit(connections.threads, () -> {
             try {
                 return work.apply(connections.client);
-            } catch (NoSuchKeyException | MissingObjectException e) {
+            } catch (NoSuchKeyException | MissingObjectException _) {
+                // The bucket may have been empty for only a moment, so a miss counts if it repeats once the mark was
+                // seen.
                 mark.requireStillThere(connections.client, limit(lane));
-                throw e;
+                return askAgain(connections, lane, work);
             }
         });
         if (lane == Lane.PROMPT) {
@@ -438,6 +426,15 @@ public final class S3ObjectStore implements ClosableObjectStore {
                     }
                     return CompletableFuture.failedFuture(translated);
                 });
+    }
+
+    private <T> T askAgain(Connections connections, Lane lane, Function<S3Client, T> work) {
+        try {
+            return work.apply(connections.client);
+        } catch (NoSuchKeyException | MissingObjectException e) {
+            mark.requireStillThere(connections.client, limit(lane));
+            throw e;
+        }
     }
 
     /** Only NoSuchKey means missing: a missing bucket is a 404 too. */

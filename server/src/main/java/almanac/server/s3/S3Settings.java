@@ -96,7 +96,6 @@ public record S3Settings(
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(client -> client.retryStrategy(RetryMode.STANDARD)
                         .addExecutionInterceptor(new WholeReplies())
-                        .addExecutionInterceptor(new Attempts())
                         .defaultProfileFile(ProfileFile.aggregator().build()))
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .maxConnections(connections)

@@ -1,0 +1,160 @@
+package almanac.server.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Troubles;
+import almanac.server.store.StoreCluster;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A proxy sends some requests in a row to an empty server, and the others to the bucket. Each test tries every such stretch. */
+@Timeout(120)
+class BrieflyEmptyBucketTest {
+    private static final Map<String, String> KEYS = Map.of("AWS_ACCESS_KEY_ID", "id", "AWS_SECRET_ACCESS_KEY", "key");
+    private static final int MOST_REQUESTS = 4;
+
+    private final Set<String> bucket = ConcurrentHashMap.newKeySet();
+    private final Set<String> empty = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger requests = new AtomicInteger();
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private volatile int emptyFrom;
+    private volatile int emptyTo;
+    private HttpServer server;
+    private S3ObjectStore store;
+
+    static Stream<Arguments> stretches() {
+        return IntStream.range(0, MOST_REQUESTS)
+                .boxed()
+                .flatMap(from -> IntStream.rangeClosed(from + 1, MOST_REQUESTS).mapToObj(to -> Arguments.of(from, to)));
+    }
+
+    @BeforeEach
+    void start() throws IOException {
+        int port = StoreCluster.freePort();
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0, "/", this::answer);
+        server.setExecutor(threads);
+        server.start();
+        Map<String, String> settings =
+                Map.of("s3_endpoint", "http://127.0.0.1:" + port, "s3_region", "us-east-1", "s3_bucket", "almanac");
+        store = new S3ObjectStore(S3Settings.of(settings, KEYS), new Troubles(() -> 0));
+        bucket.add(BucketMark.NAME);
+        store.mark().expect();
+        // The SDK loads its classes in a lane that has the patience for that.
+        store.put("base/a", new byte[1], ObjectStore.Lane.BULK).join();
+    }
+
+    @AfterEach
+    void stop() {
+        store.close();
+        server.stop(0);
+        threads.shutdownNow();
+    }
+
+    @ParameterizedTest
+    @MethodSource("stretches")
+    void putThatIsConfirmedIsInTheBucket(int from, int to) {
+        switchOver(from, to);
+
+        if (succeeds(store.put("pack/a", new byte[1], ObjectStore.Lane.PROMPT))) {
+            assertThat(bucket).contains("pack/a");
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("stretches")
+    void objectIsNeverCalledMissing(int from, int to) {
+        switchOver(from, to);
+
+        CompletableFuture<byte[]> read = store.get("base/a", 0, 1, ObjectStore.Lane.BULK);
+        if (succeeds(read)) {
+            assertThat(read.join()).hasSize(1);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("stretches")
+    void deletionThatIsConfirmedHasReachedTheBucket(int from, int to) {
+        store.delete(List.of()).join();
+        switchOver(from, to);
+
+        if (succeeds(store.delete(List.of("base/a")))) {
+            assertThat(bucket).doesNotContain("base/a");
+        }
+    }
+
+    private void switchOver(int from, int to) {
+        requests.set(0);
+        emptyFrom = from;
+        emptyTo = to;
+    }
+
+    /** It may fail only as a call that is to be tried again. */
+    private static boolean succeeds(CompletableFuture<?> call) {
+        Throwable failure = call.handle((_, thrown) -> thrown).join();
+        if (failure != null) {
+            assertThat(AlmanacException.unwrap(failure))
+                    .isInstanceOfSatisfying(
+                            AlmanacException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+        }
+        return failure == null;
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            int number = requests.getAndIncrement();
+            Set<String> objects = number >= emptyFrom && number < emptyTo ? empty : bucket;
+            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+            String name = exchange.getRequestURI().getPath().replaceFirst("^/almanac/?", "");
+            exchange.getResponseHeaders().set("Content-Length", "0");
+            switch (exchange.getRequestMethod()) {
+                case "PUT" -> {
+                    objects.add(name);
+                    exchange.sendResponseHeaders(200, -1);
+                }
+                case "HEAD" -> exchange.sendResponseHeaders(objects.contains(name) ? 200 : 404, -1);
+                case "POST" -> {
+                    objects.removeIf(object -> body.contains("<Key>" + object + "</Key>"));
+                    reply(exchange, 200, "<DeleteResult/>");
+                }
+                default -> {
+                    if (name.isEmpty()) {
+                        reply(exchange, 200, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>");
+                    } else if (objects.contains(name)) {
+                        exchange.getResponseHeaders().set("Content-Range", "bytes 0-0/1");
+                        reply(exchange, 206, "x");
+                    } else {
+                        reply(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
+                    }
+                }
+            }
+        }
+    }
+
+    private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+        exchange.sendResponseHeaders(status, body.length());
+        exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+    }
+}
