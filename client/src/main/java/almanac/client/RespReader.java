@@ -67,6 +67,7 @@ final class RespReader {
     private @Nullable Partial partial;
 
     void append(ByteBuf bytes) {
+        assert spoilConsumed();
         int length = bytes.readableBytes();
         if (start == end || end + length > buffer.length) {
             int needed = buffered() + length;
@@ -79,6 +80,12 @@ final class RespReader {
         }
         bytes.readBytes(buffer, end, length);
         end += length;
+    }
+
+    /** Only with assertions on, so that tests notice a reader that keeps a part of the buffer. */
+    private boolean spoilConsumed() {
+        Arrays.fill(buffer, 0, start, (byte) 0xa5);
+        return true;
     }
 
     int buffered() {

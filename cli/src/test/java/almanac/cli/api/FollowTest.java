@@ -44,6 +44,30 @@ class FollowTest extends ApiContract {
         }
     }
 
+    /** The last lookups before {@code FOLLOW} take the node past what it lets a channel hold. */
+    @Test
+    void clientThatIsBehindWithItsRepliesAsItBeginsToFollowGetsThemAll() throws Exception {
+        String name = "n".repeat(1000);
+        int replyBytes = name.length() + "$1000\r\n\r\n".length();
+        String lookup = "HGET %s:wide name\r\n".formatted(prices);
+        replace("", PRICES + "wide," + name + ",4\n").ok();
+        try (Wire wire = connect(http.token(), "LOOKUP %s 2 z\r\n".formatted(prices))) {
+            next(wire);
+            int lookups = 0;
+            for (; (long) lookups * replyBytes - wire.bytesOnTheirWay() < 235_000; lookups += 15) {
+                wire.send(lookup.repeat(15));
+                Thread.sleep(15);
+            }
+            wire.send(lookup.repeat(30) + "FOLLOW " + prices + " 0\r\n");
+            Thread.sleep(200);
+
+            for (int reply = 0; reply < lookups + 30; reply++) {
+                assertThat(frame(wire)).isEqualTo(name);
+            }
+            assertThat(next(wire)).startsWith("[table, " + prices);
+        }
+    }
+
     @Test
     void eachRefusalNamesItsTableAndEndsNoOther() throws IOException {
         String commands = "FOLLOW other/t 0\r\nFOLLOW no-slash 0\r\nFOLLOW %s/none 0\r\nFOLLOW %s 0 MAXBYTES 1\r\n"

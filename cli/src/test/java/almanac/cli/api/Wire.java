@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,24 @@ final class Wire implements AutoCloseable {
             }
         } catch (SocketException _) {
             // A reset ends it too.
+        }
+        return bytes;
+    }
+
+    /** What the node has sent on this connection that is still in the kernel, at either end. */
+    long bytesOnTheirWay() throws IOException {
+        String own = ":%04X".formatted(socket.getLocalPort());
+        String node = ":%04X".formatted(socket.getPort());
+        long bytes = 0;
+        for (Path sockets : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+            for (String line : Files.exists(sockets) ? Files.readAllLines(sockets) : List.<String>of()) {
+                String[] fields = line.strip().split(" +");
+                if (fields[1].endsWith(node) && fields[2].endsWith(own)) {
+                    bytes += Long.parseLong(fields[4].split(":")[0], 16);
+                } else if (fields[1].endsWith(own) && fields[2].endsWith(node)) {
+                    bytes += Long.parseLong(fields[4].split(":")[1], 16);
+                }
+            }
         }
         return bytes;
     }

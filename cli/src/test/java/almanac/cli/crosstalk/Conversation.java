@@ -41,8 +41,9 @@ enum Conversation {
                             .toList();
                     reads.forEach(read -> resp.add(read.command()));
                     resp.flush();
-                    reads.stream().limit(left == 0 ? 1 : reads.size()).forEach(read -> read.check()
-                            .accept(resp.next()));
+                    reads.stream()
+                            .limit(left == 0 ? 1 : reads.size())
+                            .forEach(read -> read.check().accept(resp.next()));
                 }
             }
         }
@@ -81,7 +82,9 @@ enum Conversation {
         void have(Tenant tenant, RandomGenerator random) throws Exception {
             try (Lookups lookups = tenant.client().openLookups(LocalReads.LOCAL)) {
                 var _ = lookups.keepLocal(tenant.name());
-                LocalReads.awaitLocal(lookups, tenant.live(), 1, "k0");
+                for (String table : Tenant.TABLES) {
+                    LocalReads.awaitLocal(lookups, new TableName(tenant.name(), table), 1, "k0");
+                }
                 lookUp(lookups, tenant, random);
             }
         }
@@ -99,7 +102,8 @@ enum Conversation {
                 Proofs.checkRow(table, keys.get(index), rows.get(index).orElse(null));
             }
             String key = Proofs.anyKey(random);
-            Proofs.checkRow(table, key, tenant.client().table(table).get(key).row().orElse(null));
+            Proofs.checkRow(
+                    table, key, tenant.client().table(table).get(key).row().orElse(null));
         }
     },
 
@@ -114,7 +118,9 @@ enum Conversation {
                         .map(line -> line.split(",", 2))
                         .toList();
                 rows.forEach(row -> Proofs.check(table, row[0], row[1]));
-                assertThat(rows.stream().map(row -> row[0])).hasSize(Proofs.ROWS).doesNotHaveDuplicates();
+                assertThat(rows.stream().map(row -> row[0]))
+                        .hasSize(Proofs.ROWS)
+                        .doesNotHaveDuplicates();
             }
         }
     },
@@ -178,7 +184,8 @@ enum Conversation {
                     throw rows.failure().get();
                 }
                 for (int key = 0; key < query.keys().size(); key++) {
-                    Proofs.checkRow(query.table(), query.keys().get(key), rows.row(key).orElse(null));
+                    Proofs.checkRow(
+                            query.table(), query.keys().get(key), rows.row(key).orElse(null));
                 }
             }
         }

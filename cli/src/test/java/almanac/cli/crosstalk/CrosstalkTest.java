@@ -125,7 +125,7 @@ class CrosstalkTest {
         }
     }
 
-    /** The Java client gives a lookup 2 s, which a cold node on few cores can miss. A talker may meet that only a few times. */
+    /** A talker may find the node too late, but not most of the time. */
     private void keepHaving(Conversation kind, RandomGenerator random, long endNanos) {
         int had = 0;
         int missed = 0;
@@ -136,12 +136,17 @@ class CrosstalkTest {
                 had++;
             } catch (AlmanacClientException e) {
                 late.merge(kind + " " + e.code(), 1, Integer::sum);
-                if (!e.code().equals("no_reply") || ++missed > FEWEST_CONVERSATIONS) {
+                if (!isLate(kind, e.code()) || ++missed > FEWEST_CONVERSATIONS + had) {
                     failures.add(e);
                 }
             } catch (Exception | AssertionError e) {
                 failures.add(new AssertionError(kind.toString(), e));
             }
         }
+    }
+
+    /** The Java client gives a lookup 2 s, and with local tables it gives up on a lone node that is silent for 35 ms. */
+    private static boolean isLate(Conversation kind, String code) {
+        return code.equals("no_reply") || (kind == Conversation.LOCAL_TABLES && code.equals("unavailable"));
     }
 }

@@ -34,7 +34,7 @@ final class Proofs {
 
     /** Most are short, and a few fill several packets. */
     static String proof(TableName table, String key, int writing) {
-        String word = table + "/" + key + "#" + writing + ";";
+        String word = table + "/" + key + "#" + writing + ".";
         int mixed = Math.floorMod(word.hashCode() * 0x9e3779b9 >> 8, 1000);
         return word.repeat(mixed == 0 ? 500 : 1 + mixed % 4);
     }
@@ -57,7 +57,7 @@ final class Proofs {
 
     private static int writingOf(String proof) {
         try {
-            return Integer.parseInt(proof, proof.indexOf('#') + 1, proof.indexOf(';'), 10);
+            return Integer.parseInt(proof, proof.indexOf('#') + 1, proof.indexOf('.'), 10);
         } catch (RuntimeException _) {
             return 0;
         }

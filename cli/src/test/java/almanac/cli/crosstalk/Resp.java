@@ -33,7 +33,8 @@ final class Resp implements AutoCloseable {
     }
 
     void add(List<String> command) {
-        CommandArguments arguments = new CommandArguments(() -> command.getFirst().getBytes(StandardCharsets.UTF_8));
+        CommandArguments arguments =
+                new CommandArguments(() -> command.getFirst().getBytes(StandardCharsets.UTF_8));
         command.subList(1, command.size()).forEach(arguments::add);
         Protocol.sendCommand(out, arguments);
     }

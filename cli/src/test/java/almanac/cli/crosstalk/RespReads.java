@@ -20,7 +20,8 @@ record RespReads(List<String> command, Consumer<Object> check) {
             case 0 -> mget(tenant, random);
             case 1 -> lookup(table, keys(random));
             case 2 -> new RespReads(List.of("GET", name), reply -> Proofs.check(table, key, proofIn(reply)));
-            case 3 -> new RespReads(List.of("ECHO", name), reply -> assertThat(reply).isEqualTo(name));
+            case 3 ->
+                new RespReads(List.of("ECHO", name), reply -> assertThat(reply).isEqualTo(name));
             case 4 ->
                 new RespReads(List.of("HGETALL", name), reply -> {
                     List<?> fields = (List<?>) reply;

@@ -9,6 +9,7 @@ import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Query.Rare;
+import almanac.format.bytes.Reused;
 import almanac.format.bytes.Span;
 import almanac.format.bytes.Words;
 import almanac.format.cells.Keys;
@@ -205,6 +206,7 @@ public final class Queries {
         if (found.array().length > KEPT_ROW_BYTES) {
             found = new Found(0);
         }
+        Reused.spoil(found.array(), found.array().length);
         found.truncate(0);
         shapeBytes = 0;
         spentBytes = 0;

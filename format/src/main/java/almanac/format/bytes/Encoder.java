@@ -96,6 +96,7 @@ public final class Encoder {
     }
 
     public void clear() {
+        Reused.spoil(buffer, size);
         size = 0;
     }
 

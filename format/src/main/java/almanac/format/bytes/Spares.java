@@ -42,10 +42,12 @@ public final class Spares {
 
     /** Nobody may read, write or give the array after this. */
     public static void give(byte[] array) {
+        Reused.spoil(array, array.length);
         if (array.length == lengthFor(array.length)) {
-            BY_LENGTH
-                    .computeIfAbsent(array.length, _ -> new ConcurrentLinkedDeque<>())
-                    .push(new WeakReference<>(array));
+            Deque<WeakReference<byte[]>> spares =
+                    BY_LENGTH.computeIfAbsent(array.length, _ -> new ConcurrentLinkedDeque<>());
+            assert spares.stream().noneMatch(spare -> spare.refersTo(array)) : "an array was given back twice";
+            spares.push(new WeakReference<>(array));
         }
     }
 }

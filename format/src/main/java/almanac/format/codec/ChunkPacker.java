@@ -36,6 +36,11 @@ public final class ChunkPacker {
         }
     }
 
+    /** Whether it holds rows that were packed ahead. */
+    public boolean hasBegun() {
+        return begun != null;
+    }
+
     /** The chunk has at least one row. */
     public Packed pack(Chunk chunk, KeyHash hash, Learner learner) {
         Begun all = begun == null ? new Begun(chunk, hash, learner.codecFor(chunk)) : begun;

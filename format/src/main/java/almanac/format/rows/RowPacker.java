@@ -72,10 +72,12 @@ public final class RowPacker {
     /** Returns all that was added, and starts over. */
     public RowFile.Frames take() {
         endFrame();
-        if (scratch != null) {
+        // Rows that were packed ahead and never added must not reach the scratch's next user, who may be another
+        // tenant.
+        if (scratch != null && !scratch.packer().hasBegun()) {
             SPARES.push(new SoftReference<>(scratch));
-            scratch = null;
         }
+        scratch = null;
         RowFile.Frames taken = new RowFile.Frames(List.copyOf(frames));
         frames.clear();
         return taken;

@@ -1,5 +1,6 @@
 package almanac.format.rows;
 
+import almanac.format.bytes.Reused;
 import almanac.format.codec.PackedKeys;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
@@ -122,6 +123,7 @@ final class WaitingRows {
 
     /** After the last use. */
     void release() {
+        Reused.spoil(waiting);
         SPARES.push(new WeakReference<>(waiting));
     }
 

@@ -35,6 +35,24 @@ class RowPackerTest {
     }
 
     @Test
+    void rowsThatWereOnlyLookedAtDoNotReachTheNextPacker() {
+        SplittableRandom random = new SplittableRandom(1);
+        Chunk own = chunk(random, "own", 3000);
+        RowPacker alone = packer();
+        alone.add(own);
+        byte[] expected = bytesOf(alone.take());
+
+        RowPacker earlier = packer();
+        earlier.add(chunk(random, "another's", 3000));
+        earlier.lookAhead(chunk(random, "another's", 2500));
+        var _ = earlier.take();
+        RowPacker next = packer();
+        next.add(own);
+
+        assertThat(bytesOf(next.take())).isEqualTo(expected);
+    }
+
+    @Test
     void nothingOfASpareArrayReachesAFile() {
         for (int rows : List.of(1, 7, 100, 5000)) {
             Chunk chunk = chunk(new SplittableRandom(rows), "a", rows);

@@ -2,6 +2,7 @@ package almanac.server.compress;
 
 import almanac.engine.port.ObjectStore.Sink;
 import almanac.format.bytes.CorruptFileException;
+import almanac.format.bytes.Reused;
 import almanac.server.store.Frames;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
@@ -93,7 +94,9 @@ public final class Unpacker implements Sink {
     private void pass(ByteBuffer plain) {
         if (plain.position() > 0) {
             long end = Math.min((long) block * Frames.BLOCK_BYTES, plainBytes);
-            sink.accept(end - plain.position(), plain.flip());
+            int bytes = plain.position();
+            sink.accept(end - bytes, plain.flip());
+            Reused.spoil(plain, bytes);
             plain.clear();
         }
     }

@@ -2,6 +2,7 @@ package almanac.server.copy;
 
 import almanac.engine.port.ObjectStore;
 import almanac.format.bytes.CorruptFileException;
+import almanac.format.bytes.Reused;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -72,7 +73,9 @@ final class Steps implements ObjectStore.Sink {
     }
 
     private void flush() {
+        int bytes = step.position();
         write(step.flip());
+        Reused.spoil(step, bytes);
         step.clear();
     }
 

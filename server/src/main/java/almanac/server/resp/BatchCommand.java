@@ -82,7 +82,8 @@ final class BatchCommand {
         } finally {
             queries = command.length(1) > Limits.LIGHT_BYTES ? newQueries() : queries;
             queries.clear();
-            reply = reply.size() > Limits.LIGHT_BYTES ? new Encoder() : reply.cutTo(0);
+            reply = reply.size() > Limits.LIGHT_BYTES ? new Encoder() : reply;
+            reply.clear();
         }
     }
 

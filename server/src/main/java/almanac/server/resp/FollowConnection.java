@@ -8,6 +8,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.follow.Followers;
 import almanac.engine.follow.Outlet;
 import almanac.engine.follow.Subscriber;
+import almanac.engine.tenant.Grant;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -19,6 +20,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +44,7 @@ final class FollowConnection extends ChannelInboundHandlerAdapter implements Out
     private static final byte[] OK = "+OK\r\n".getBytes(UTF_8);
 
     private final Followers followers;
-    private final Session session;
+    private final Supplier<Grant> token;
     private final RespParser parser;
     private final Channel channel;
 
@@ -54,9 +56,9 @@ final class FollowConnection extends ChannelInboundHandlerAdapter implements Out
     private boolean isEnding;
     private int stalledSeconds;
 
-    FollowConnection(Followers followers, Session session, RespParser parser, Channel channel) {
+    FollowConnection(Followers followers, Supplier<Grant> token, RespParser parser, Channel channel) {
         this.followers = followers;
-        this.session = session;
+        this.token = token;
         this.parser = parser;
         this.channel = channel;
     }
@@ -70,7 +72,7 @@ final class FollowConnection extends ChannelInboundHandlerAdapter implements Out
             return;
         }
         try {
-            subscriber = followers.subscriber(session.requireToken(), this);
+            subscriber = followers.subscriber(token.get(), this);
         } catch (AlmanacException _) {
             channel.close();
             return;
@@ -222,8 +224,7 @@ final class FollowConnection extends ChannelInboundHandlerAdapter implements Out
             drop();
         }
         try {
-            session.checkToken();
-            session.requireToken();
+            var _ = token.get();
         } catch (AlmanacException refused) {
             requireNonNull(subscriber).end(refused.problem());
         }

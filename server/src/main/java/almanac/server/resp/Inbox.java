@@ -1,5 +1,6 @@
 package almanac.server.resp;
 
+import almanac.format.bytes.Reused;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -32,7 +33,9 @@ final class Inbox extends DefaultMaxMessagesRecvByteBufAllocator {
         return new MaxMessageHandle() {
             @Override
             public ByteBuf allocate(ByteBufAllocator allocator) {
-                return OF_THREAD.get().clear();
+                ByteBuf bytes = OF_THREAD.get();
+                Reused.spoil(bytes.internalNioBuffer(0, BYTES), bytes.writerIndex());
+                return bytes.clear();
             }
 
             @Override

@@ -1,5 +1,6 @@
 package almanac.server.resp;
 
+import almanac.format.bytes.Reused;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.FileDescriptor;
@@ -43,6 +44,7 @@ final class Outbox {
     }
 
     void clear() {
+        Reused.spoil(bytes, size);
         size = 0;
     }
 }

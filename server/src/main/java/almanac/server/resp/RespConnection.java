@@ -102,6 +102,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private boolean suspect;
     /** Whether the command that waits is for the {@link FollowThread}. */
     private boolean follows;
+    /** Whether its move there waits until the socket has taken its replies. */
+    private boolean awaitsSocket;
 
     private long lastOutOfOrder;
     /** How much of what this turn has written says {@code LATER}. */
@@ -500,11 +502,21 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void handOver() {
+        channel.flush();
+        if (replies.unsentBytes() > 0) {
+            if (!awaitsSocket) {
+                awaitsSocket = true;
+                channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> {
+                    awaitsSocket = false;
+                    resumeSoon();
+                });
+            }
+            return;
+        }
         // It never has another.
         awaitsTurn = true;
         letGo();
-        channel.flush();
-        turn.followThread.takeOver(channel, this, session, parser, inputEnded);
+        turn.followThread.takeOver(channel, this, session::requireCurrentToken, parser, inputEnded);
     }
 
     /** Whether what the turn has written may wait for the next. */

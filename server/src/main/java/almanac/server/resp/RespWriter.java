@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.Problem;
 import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Reused;
 import almanac.format.bytes.Span;
 import almanac.format.bytes.Words;
 import io.netty.buffer.ByteBuf;
@@ -195,6 +196,7 @@ final class RespWriter {
     }
 
     private void empty() {
+        Reused.spoil(buffer, size);
         size = 0;
         if (buffer.length > KEPT_BYTES) {
             buffer = new byte[KEPT_BYTES];

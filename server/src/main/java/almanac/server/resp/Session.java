@@ -100,6 +100,12 @@ final class Session {
         return grant;
     }
 
+    /** It writes no reply, so a connection that has left its loop and that loop's writer may still call it. */
+    Grant requireCurrentToken() {
+        checkToken();
+        return requireToken();
+    }
+
     /** Whose share the connection's buffers come out of. */
     String payer() {
         return grant == null ? Budget.STRANGERS : Objects.requireNonNullElse(grant.tenant(), Budget.ALL_TENANTS);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ final class Turn {
     final FollowThread followThread;
 
     final ReadReplies replies;
+
+    /** Its buffers have no lock, so no connection may reach them from another thread. */
+    private final Thread owner = Thread.currentThread();
 
     private final Pass pass;
     private final Meter meter;
@@ -103,6 +107,9 @@ final class Turn {
     }
 
     void add(RespConnection connection, EventExecutor loop) {
+        if (!owner.equals(Thread.currentThread())) {
+            throw new WrongThreadException("a connection of " + owner.getName() + " was run on another thread");
+        }
         if (connection.isBulky()) {
             if (line.isEmpty()) {
                 runAfterReading(loop);
@@ -125,10 +132,15 @@ final class Turn {
 
     /** The connection that had the writer first takes what it wrote. */
     void lendWriterTo(@Nullable RespConnection connection) {
-        if (writing != null && !writing.equals(connection)) {
-            writing.emit();
+        if (!Objects.equals(writing, connection)) {
+            if (writing != null) {
+                writing.emit();
+            }
+            if (out.size() > 0) {
+                throw new IllegalStateException("the writer has bytes that belong to no connection");
+            }
+            writing = connection;
         }
-        writing = connection;
     }
 
     void answerGathered() {

@@ -2,6 +2,7 @@ package almanac.server.store;
 
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore;
+import almanac.format.bytes.Reused;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.Download;
 import almanac.server.net.PeerNetwork;
@@ -49,8 +50,10 @@ public interface Neighbours {
                 }
                 ByteBuffer piece = SealedReader.PIECE.get();
                 for (int position = 0; position < length; position += piece.capacity()) {
-                    download.fill(piece.clear().limit((int) Math.min(piece.capacity(), length - position)));
+                    int bytes = (int) Math.min(piece.capacity(), length - position);
+                    download.fill(piece.clear().limit(bytes));
                     sink.accept(position, piece.flip());
+                    Reused.spoil(piece, bytes);
                 }
             }
         };

@@ -1,6 +1,7 @@
 package almanac.server.store;
 
 import almanac.format.bytes.CorruptFileException;
+import almanac.format.bytes.Reused;
 import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -42,7 +43,9 @@ final class SealedReader {
         for (int position = 0; position < seal.length(); position += PIECE_BYTES) {
             source.fill(piece.clear().limit(Math.min(PIECE_BYTES, seal.length() - position)));
             seal.verify(position / Seal.BLOCK_BYTES, checksums, piece.flip());
+            int length = piece.limit();
             pieces.accept(position, piece);
+            Reused.spoil(piece, length);
         }
     }
 
