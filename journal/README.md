@@ -31,6 +31,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Old files and new names](old-files-and-new-names.md)
 - [Which runs to merge](compaction.md)
 - [Deleting objects safely](cleaning.md)
+- [Reused memory and its owners](reused-memory.md)
 - [Memory that rose through the soak](memory.md)
 - [Own workflows, beside Temporal](own-workflows.md)
 - [Layers, and the seams for the work after 0.2.0](layers.md)
@@ -182,6 +183,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Checking it
 
+- [A test for crosstalk](crosstalk.md)
 - [The seeded simulation](simulation.md)
 - [Twins](twins.md)
 - [Bugs that the simulation and its tests found](bugs.md), and [an independent check before 0.3.0](checks-before-0-3-0.md)

@@ -34,7 +34,7 @@ On real nodes it gained nothing. The only holder of 24M rows was killed, and the
 
 500 random keys lie in about 220 of the 256 stripes, so the builder indexes most of the table twice. The change was not kept. An index in the store would end the wait, but that is a new stored format, and was not tried.
 
-Since 0.4.0 every patch [reads its row before its table's turn](../rows-before-the-turn.md), so this wait holds up no put or deletion. The wait itself remains.
+Since 0.4.0 every patch [reads its row before its table's turn](../rows-before-the-turn.md), and it [gives up its place](limits4-1.md) while it waits, so it holds up no put or deletion. The wait itself remains.
 
 ## Tests
 

@@ -1,0 +1,39 @@
+# A bucket that was empty for a moment confirmed an edit
+
+Names: oper4-1, emptied-bucket-takes-puts
+State: fixed
+
+## Who found it
+
+An independent tester, which is a model. A model fixed it.
+
+## How it showed
+
+A proxy sent a second's requests to an empty S3 server. An edit was confirmed, though only that server had its pack, and after a restart the whole table was damaged.
+
+## Cause
+
+[A speed-up](../bucket-in-one-call.md) looked for the bucket's mark beside the put, and assumed that no server changes within 250 ms.
+
+## Fix
+
+The speed-up and its assumption are gone. A put is followed by a look at the mark, and then by one at its own object.
+
+| Option | |
+|---|---|
+| The mark after the put, as in 0.3.0 | The put reaches the empty server, and the proxy is back for the look |
+| The mark and the object side by side | The proxy switches back between the two. A busy committer puts 60 packs a second, so some pair would meet that |
+| **The mark, and then the object** | Chosen. Once the mark was seen, the stretch is over, so the object is asked of the real bucket |
+
+The same mistake was in two more calls. A get that the empty server answered was taken for a lost object, and a deletion that it answered for an erasure. Each is now made again once the mark was seen.
+
+No sequence of calls can tell two servers apart if a proxy keeps switching between them. This one is wrong only if the put meets one such stretch, and the look at its object a second one.
+A listing that falls wholly into a stretch still comes back short. Nothing is deleted for that, and the cleaner's next round lists again.
+
+## Cost
+
+An edit waits for three calls in a row, where it waited for one. A miss takes four calls in place of two, and a deletion three in place of two. [Performance](../../docs/performance.md) has the time.
+
+## Test
+
+`BrieflyEmptyBucketTest` tries each stretch of requests for a put, a get and a deletion. Five of its 30 cases fail on 23e23281. It replaces `MarkBesidePutTest`, which tested the speed-up.
