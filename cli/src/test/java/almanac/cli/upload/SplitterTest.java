@@ -5,11 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import almanac.engine.core.Encoding;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser.Dialect;
+import almanac.format.cells.Schema;
 import almanac.readers.csv.CsvFault;
+import almanac.readers.csv.Header;
+import almanac.readers.csv.HeaderSearch;
+import almanac.readers.csv.Places;
+import almanac.readers.csv.RowReader;
 import almanac.readers.csv.Slice;
 import almanac.readers.options.CsvOptions;
 import com.github.luben.zstd.Zstd;
@@ -156,6 +162,29 @@ class SplitterTest {
         try (Splitter splitter = splitter("sku,price".getBytes(UTF_8), false)) {
             assertThat(text(splitter.next(false))).isEqualTo("sEp=,\n#CUT 2 0\nsku,price\n\n");
             assertThat(splitter.next(false)).isNull();
+        }
+    }
+
+    @Test
+    void everyPartJudgesARepeatedHeaderAsTheFilesFirstRowsDo() throws IOException {
+        for (String first : List.of("a,1\n", "a,x\n")) {
+            String file = "k,v\n" + first.repeat(40) + (first.contains("1") ? "b,x\n" : "b,1\n").repeat(PART_BYTES);
+            try (Splitter splitter = splitter(file.getBytes(UTF_8), false)) {
+                splitter.next(false);
+                byte[] later = (text(splitter.next(false)) + "k,v\n").getBytes(UTF_8);
+                Dialect ofParts = CsvOptions.dialect(Map.of("skip_lines", "2"), Encoding.Compression.NONE);
+                HeaderSearch search = new HeaderSearch(ofParts, 2);
+                Header header = search.add(Slice.of(later), true);
+                Slice rows = search.rest();
+                RowReader reader = new RowReader(
+                        new RowReader.Columns(header, Places.of(header.names(), new Schema(header.names(), 0))),
+                        Arrays.copyOfRange(rows.array(), rows.from(), rows.to() + RowReader.PADDING_BYTES),
+                        rows.length());
+                CsvFault fault = catchThrowableOfType(CsvFault.class, () -> {
+                    while (reader.next()) {}
+                });
+                assertThat(fault == null).isEqualTo(first.contains("1"));
+            }
         }
     }
 

@@ -39,7 +39,7 @@ public final class LastFiles {
     private static final int LEAST_SHARE = 8;
 
     /** Rises whenever a file may leave other rows than it did in an earlier build, so that each is sent once more. */
-    private static final int READING_REVISION = 4;
+    private static final int READING_REVISION = 5;
 
     /**
      * @param head the digest of the file's start, by which a client tells most other files without reading them through

@@ -16,8 +16,9 @@ import java.util.stream.Stream;
  * @param firstRowLine the file's line after its header
  * @param leftOut the lines that the client has left out since the part before
  * @param titles the lines above the file's header that would pass for rows if they came again
+ * @param isHeaderUnlikeRows as the file's first rows show. It is written as a zero before the first number, which any release can read
  */
-record CutNote(long firstRowLine, SkippedLines leftOut, List<String> titles) {
+record CutNote(long firstRowLine, SkippedLines leftOut, List<String> titles, boolean isHeaderUnlikeRows) {
     static final String PATTERN =
             "#CUT \\d{1,12} \\d{1,12}(?: \\d{1,12} (?:TITLE|COMMENT))*+(?: =(?:[\\w-]{4})*+(?:[\\w-]{2,3})?+)*+";
 
@@ -34,11 +35,15 @@ record CutNote(long firstRowLine, SkippedLines leftOut, List<String> titles) {
         for (int at = 3; at < words.length - titles.size(); at += 2) {
             first.add(new SkippedLines.Line(1, Long.parseLong(words[at]), SkippedLines.Reason.valueOf(words[at + 1])));
         }
-        return new CutNote(Long.parseLong(words[1]), new SkippedLines(Long.parseLong(words[2]), first), titles);
+        return new CutNote(
+                Long.parseLong(words[1]),
+                new SkippedLines(Long.parseLong(words[2]), first),
+                titles,
+                words[1].startsWith("0"));
     }
 
     String line() {
-        return "#CUT " + firstRowLine + " " + leftOut.count()
+        return (isHeaderUnlikeRows ? "#CUT 0" : "#CUT ") + firstRowLine + " " + leftOut.count()
                 + leftOut.first().stream()
                         .map(at -> " " + at.line() + " " + at.reason())
                         .collect(Collectors.joining())

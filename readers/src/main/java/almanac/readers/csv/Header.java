@@ -3,7 +3,6 @@ package almanac.readers.csv;
 import almanac.engine.port.SkippedLines;
 import almanac.format.cells.Names;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param width the header's cells, counting the empty ones that a spreadsheet leaves after the last name
  * @param line the line that holds the names, or 0 if the client gave them
  * @param firstRowLine the line after them
- * @param unfitKeys by column, why it can't be the key
+ * @param padding null if the client has said what spaces around cells are
  * @param doubt why its line may be a title or a row instead
  * @param part which of an upload's parts it tops
  * @param above the lines above it that are left out
@@ -27,7 +26,7 @@ public record Header(
         int firstRowLine,
         Syntax syntax,
         ReportLines reportLines,
-        Map<Integer, CsvFault> unfitKeys,
+        @Nullable Padding padding,
         @Nullable CsvFault doubt,
         int part,
         SkippedLines above,
@@ -43,13 +42,6 @@ public record Header(
             }
         }
         return names;
-    }
-
-    public void checkKey(int column) {
-        CsvFault fault = unfitKeys.get(column);
-        if (fault != null) {
-            throw fault.locate(part, 1);
-        }
     }
 
     /** The top of a file that holds some of these rows, as {@link RecordCutter} gives them. */

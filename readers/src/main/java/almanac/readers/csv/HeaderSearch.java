@@ -5,7 +5,6 @@ import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.format.bytes.Encoder;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -206,7 +205,9 @@ public final class HeaderSearch {
         List<String> names = ColumnNames.of(row, cells, dialect.mostColumns());
         LinesAbove above = new LinesAbove(file, row.line(), syntax, separator);
         List<String> titles = cut != null ? cut.titles() : above.likeRows(names.size());
-        ReportLines report = new ReportLines(row, names, underline, titles, hasHint, layout.skipReportLines());
+        boolean isUnlikeRows = cut != null ? cut.isHeaderUnlikeRows() : underlined || sample.isHeaderUnlikeRows();
+        ReportLines report =
+                new ReportLines(row, names, underline, titles, hasHint, isUnlikeRows, layout.skipReportLines());
         // The line below a cut part's header belongs to its top, and not to the file.
         int firstRowLine = row.nextLine() + (cut == null ? 0 : 1);
         rowsStart = body.from(firstRowLine).text().from();
@@ -228,7 +229,7 @@ public final class HeaderSearch {
                 firstRowLine,
                 syntax,
                 report,
-                padding(sample),
+                padding(cells.subList(0, names.size())),
                 unsettled,
                 part,
                 above.skipped(part),
@@ -242,10 +243,11 @@ public final class HeaderSearch {
             return null;
         }
         TopRow row = new TopRow(CsvExport.line(names, separator), top.line(), 0, "", names.size());
-        Sample sample = new Sample(row, row.cells(separator), below, separator);
+        List<Cell> cells = row.cells(separator);
+        boolean isUnlikeRows = new Sample(row, cells, below, separator).isHeaderUnlikeRows();
         LinesAbove above = new LinesAbove(file, top.line(), syntax, separator);
-        ReportLines report =
-                new ReportLines(row, names, "", above.likeRows(names.size()), hasHint, layout.skipReportLines());
+        ReportLines report = new ReportLines(
+                row, names, "", above.likeRows(names.size()), hasHint, isUnlikeRows, layout.skipReportLines());
         rowsStart = top.text().from();
         return new Header(
                 names,
@@ -255,7 +257,7 @@ public final class HeaderSearch {
                 top.line(),
                 syntax,
                 report,
-                padding(sample),
+                padding(cells),
                 null,
                 part,
                 above.skipped(part),
@@ -293,11 +295,7 @@ public final class HeaderSearch {
         }
     }
 
-    private Map<Integer, CsvFault> padding(Sample sample) {
-        if (layout.trim() != null) {
-            return Map.of();
-        }
-        sample.refusePadding();
-        return sample.paddedColumns();
+    private @Nullable Padding padding(List<Cell> names) {
+        return layout.trim() == null ? new Padding(names) : null;
     }
 }

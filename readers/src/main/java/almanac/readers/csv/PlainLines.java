@@ -157,6 +157,8 @@ final class PlainLines {
                         start = stop + 1;
                         continue;
                     }
+                } else if (last == '"' && Padding.isSpace(text[stop - 1])) {
+                    return rowEnd;
                 } else if (last != '\r' && last != 0) {
                     continue;
                 }

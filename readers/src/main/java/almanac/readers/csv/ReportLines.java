@@ -57,6 +57,8 @@ final class ReportLines {
     private final boolean isInFile;
     /** The header's names could be a row's values, and their quotes prove nothing. */
     private final boolean headerInDoubt;
+    /** The first rows show that the header's line is none of them. */
+    private final boolean isUnlikeRows;
     /** An export sets such a row apart from its header by ending it with CRLF. */
     private final boolean likeExport;
 
@@ -78,8 +80,10 @@ final class ReportLines {
             String underline,
             List<String> titles,
             boolean hasHint,
+            boolean isUnlikeRows,
             @Nullable Boolean skip) {
         this.hasHint = hasHint;
+        this.isUnlikeRows = isUnlikeRows;
         isInFile = header.lines() > 0;
         this.header = header.content().getBytes(UTF_8);
         headerEnd = header.text().length() == this.header.length + 2 ? "\r\n" : "\n";
@@ -170,7 +174,8 @@ final class ReportLines {
         CutNote note = new CutNote(
                 firstRowLine,
                 leftOut,
-                Stream.of(titles).map(title -> new String(title, UTF_8)).toList());
+                Stream.of(titles).map(title -> new String(title, UTF_8)).toList(),
+                isUnlikeRows);
         String hint = (hasHint ? "sep=" : ADDED_HINT) + (char) separator + "\n";
         return hint + note.line() + "\n" + new String(header, UTF_8) + headerEnd + new String(underline, UTF_8) + "\n";
     }
@@ -183,11 +188,13 @@ final class ReportLines {
     /**
      * Why a line of the file's top that comes again is refused, or null if it is left out. Where a title would pass for a row,
      * nothing says that the next file's is the same.
+     *
+     * @param isMarked whether it is behind a byte-order mark, as no row is
      */
     @Nullable
-    String doubtOfRepeat(boolean isTitle) {
+    String doubtOfRepeat(boolean isTitle, boolean isMarked) {
         boolean mayFollowTitle = titles.length > 0 && isInFile;
-        if (isToldToSkip || (skips && !headerInDoubt && !isTitle && !mayFollowTitle)) {
+        if (isToldToSkip || (skips && (isUnlikeRows || isMarked) && !headerInDoubt && !isTitle && !mayFollowTitle)) {
             return null;
         }
         return "the row repeats " + (isTitle ? "a line above the first row" : "the header")

@@ -21,6 +21,8 @@ public final class RowReader implements RowSource {
     private final int ordinaryCells;
 
     private final int key;
+    private final int[] keyColumns;
+    private final @Nullable Padding padding;
 
     private final int[] starts;
     private final int[] lengths;
@@ -36,12 +38,14 @@ public final class RowReader implements RowSource {
         report = header.reportLines();
         named = header.names().size();
         ordinaryCells = named == 1 && report.skips() ? 0 : named;
-        key = columns.places().key()[0];
+        keyColumns = columns.places().key();
+        key = keyColumns[0];
+        padding = header.padding();
         scanner = new RecordScanner(text, length, header.separator(), header.width());
         starts = scanner.starts;
         lengths = scanner.lengths;
         writer = new RecordWriter(columns.places(), starts, lengths);
-        plain = ordinaryCells > 0 && columns.places().kind() == null
+        plain = ordinaryCells > 0 && columns.places().kind() == null && (padding == null || !padding.isInHeader())
                 ? new PlainLines(text, scanner.validEnd(), header, columns.places())
                 : null;
     }
@@ -58,6 +62,9 @@ public final class RowReader implements RowSource {
             }
             boolean ordinary = scanner.cells() == ordinaryCells && lengths[key] > 0 && (text[starts[key]] & 0xff) > ' ';
             if (ordinary || isOddRow()) {
+                if (padding != null) {
+                    padding.check(scanner, text, keyColumns);
+                }
                 measure();
                 return true;
             }
@@ -113,9 +120,10 @@ public final class RowReader implements RowSource {
                 break;
             }
             // Behind a mark, a quote would not open its cell.
-            scanner.skip(0, ReportLines.afterMark(text, at, length));
+            int unmarked = ReportLines.afterMark(text, at, length);
+            scanner.skip(0, unmarked);
             scanner.next();
-            String doubt = isHint || isTotals ? null : report.doubtOfRepeat(isTitle);
+            String doubt = isHint || isTotals ? null : report.doubtOfRepeat(isTitle, unmarked > at);
             if (doubt != null) {
                 throw scanner.fault(doubt);
             }

@@ -2,9 +2,7 @@ package almanac.readers.csv;
 
 import almanac.engine.core.Problem;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -18,10 +16,6 @@ final class Sample {
     private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
     /** Not what stands for a missing value. */
     private static final Pattern NAME = Pattern.compile("(?i)(?!(na|nan|null|none|unknown)$)\\p{L}[\\p{L}_ ]*");
-
-    private static final Pattern QUOTED_AFTER_SPACE = Pattern.compile("(?s)[ \t]+\"[^\"]*\"[ \t]*");
-    private static final String TRIM =
-            " If they are padding, pass trim=true. If they belong to the values, pass trim=false.";
 
     private record Row(TopRow source, List<Cell> cells) {}
 
@@ -147,8 +141,7 @@ final class Sample {
         return !rows.isEmpty()
                 && IntStream.range(0, names.size())
                         .anyMatch(column ->
-                                NAME.matcher(names.get(column).text()).matches()
-                                        && all(column, cell -> cell.kind() != null || Shapes.hasDigit(cell.text())));
+                                NAME.matcher(names.get(column).text()).matches() && all(column, Sample::isValueOrCode));
     }
 
     /** As {@code field_1,field_2}, unless a name is one of its column's series, as in a file of links between hosts. */
@@ -192,6 +185,20 @@ final class Sample {
                         .anyMatch(
                                 column -> NAME.matcher(names.get(column).text()).matches()
                                         && all(column, cell -> cell.kind() != null));
+    }
+
+    /** Whether the header could not be one of these rows, since a name is a word where they all have a number, an address or a code. */
+    boolean isHeaderUnlikeRows() {
+        return IntStream.range(0, names.size()).anyMatch(column -> {
+            List<Cell> below = filledBelow(column);
+            return !below.isEmpty()
+                    && !isValueOrCode(names.get(column))
+                    && below.stream().allMatch(Sample::isValueOrCode);
+        });
+    }
+
+    private static boolean isValueOrCode(Cell cell) {
+        return cell.kind() != null || Shapes.hasDigit(cell.text());
     }
 
     private CsvFault likeRow(Cell name, String why) {
@@ -249,48 +256,6 @@ final class Sample {
 
     static boolean looksLikeHeader(String name, char separator) {
         return name.indexOf(separator) > 0 && !name.contains(separator + " ");
-    }
-
-    /** Spaces that the header has too, or that keep quotes from counting. */
-    void refusePadding() {
-        for (Row row : rows) {
-            for (int column = 0; column < names.size(); column++) {
-                Cell cell = row.cells().get(column);
-                if (!cell.quoted() && QUOTED_AFTER_SPACE.matcher(cell.text()).matches()) {
-                    throw row.source()
-                            .fault("spaces come before the quotes of " + Problem.quote(cell.text()) + "." + TRIM);
-                }
-                if (cell.padded() && names.get(column).padded()) {
-                    throw paddingFault(row, column);
-                }
-            }
-        }
-    }
-
-    /** The columns that are padded throughout, or to one width. As keys, their cells would never be found. */
-    Map<Integer, CsvFault> paddedColumns() {
-        Map<Integer, CsvFault> padded = new HashMap<>();
-        for (int index = 0; rows.size() > 1 && index < names.size(); index++) {
-            int column = index;
-            int width = rows.getFirst().cells().get(column).text().length();
-            boolean fixedWidth =
-                    all(column, cell -> !cell.quoted() && cell.text().length() == width);
-            boolean oneSided = all(column, cell -> !cell.paddedBefore()) || all(column, cell -> !cell.paddedAfter());
-            if ((fixedWidth && oneSided) || all(column, Cell::paddedBefore) || all(column, Cell::paddedAfter)) {
-                rows.stream()
-                        .filter(row -> row.cells().get(column).padded())
-                        .findFirst()
-                        .ifPresent(row -> padded.put(column, paddingFault(row, column)));
-            }
-        }
-        return padded;
-    }
-
-    private CsvFault paddingFault(Row row, int column) {
-        return row.source()
-                .fault("the cells of column "
-                        + Problem.quote(names.get(column).text().strip()) + " have spaces around them, as in "
-                        + Problem.quote(row.cells().get(column).text()) + "." + TRIM);
     }
 
     private boolean all(int column, Predicate<Cell> test) {

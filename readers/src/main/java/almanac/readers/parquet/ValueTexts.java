@@ -98,7 +98,9 @@ final class ValueTexts {
                 (values, out) -> {
                     ByteBuffer bytes = values.readBytes().toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
                     long nanos = bytes.getLong();
-                    moment(out, bytes.getInt() - JULIAN_DAY_OF_EPOCH, nanos, NANOS, false);
+                    // Before 1970, some writers round the day up and count back from it.
+                    long day = bytes.getInt() - JULIAN_DAY_OF_EPOCH + Math.floorDiv(nanos, DAY_SECONDS * NANOS);
+                    moment(out, day, Math.floorMod(nanos, DAY_SECONDS * NANOS), NANOS, false);
                 };
         };
     }

@@ -121,12 +121,7 @@ final class CsvSource implements RowParser.Source {
             pipeline.discardRest();
             lane().execute(rows::release);
         });
-        run(rows, () -> {
-            for (int column : columns.places().key()) {
-                columns.header().checkKey(column);
-            }
-            resume(rows);
-        });
+        run(rows, () -> resume(rows));
         return pipeline;
     }
 

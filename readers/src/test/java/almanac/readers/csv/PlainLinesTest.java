@@ -14,7 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlainLinesTest {
     private static final List<String> IN_CELLS =
@@ -37,12 +38,14 @@ class PlainLinesTest {
 
     private int shortcuts;
 
-    @Test
-    void theShortcutChangesNoRowLineOrError() {
+    /** Without the option, most texts end early, at a padded key. */
+    @ParameterizedTest
+    @CsvSource({"trim, false, 100000", "skip_lines, 0, 40000"})
+    void theShortcutChangesNoRowLineOrError(String option, String value, int leastShortcuts) {
         for (int seed = 0; seed < 4500; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
             String separator = seed % 5 == 0 ? "\t" : ",";
-            Dialect dialect = CsvOptions.dialect(Map.of(), Compression.NONE);
+            Dialect dialect = CsvOptions.dialect(Map.of(option, value), Compression.NONE);
             byte[] top = "k,a,b\n1,2,3\n".replace(",", separator).getBytes(UTF_8);
             Header header = new HeaderSearch(dialect, 1).add(Slice.of(top), true);
             Schema schema = new Schema(seed % 4 == 0 ? List.of("b", "a", "k") : header.names(), seed % 7 / 5);
@@ -54,7 +57,7 @@ class PlainLinesTest {
 
             assertThat(read(columns, text, true)).as("seed %d", seed).isEqualTo(read(columns, text, false));
         }
-        assertThat(shortcuts).isGreaterThan(100_000);
+        assertThat(shortcuts).isGreaterThan(leastShortcuts);
     }
 
     private List<Object> read(RowReader.Columns columns, byte[] text, boolean takesShortcut) {

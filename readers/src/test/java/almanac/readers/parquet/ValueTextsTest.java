@@ -1,15 +1,22 @@
 package almanac.readers.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.apache.parquet.column.values.ValuesReader;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.io.api.Binary;
 import org.junit.jupiter.api.Test;
 
 class ValueTextsTest {
@@ -18,6 +25,26 @@ class ValueTextsTest {
         assertThat(text(row -> ValueTexts.clock(row, -1_500_000, 1_000_000, false)))
                 .isEqualTo("-00:00:01.5");
         assertThat(text(row -> ValueTexts.clock(row, -500, 1000, false))).isEqualTo("-00:00:00.5");
+    }
+
+    @Test
+    void oldTimestampWithNegativeNanosecondsIsOfTheDayBefore() {
+        ValuesReader values = new ValuesReader() {
+            @Override
+            public Binary readBytes() {
+                return Binary.fromConstantByteArray(ByteBuffer.allocate(12)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .putLong(-1_000_000_000)
+                        .putInt(2_440_588)
+                        .array());
+            }
+
+            @Override
+            public void skip() {}
+        };
+        ValueText int96 = requireNonNull(ValueTexts.of(new SchemaElement("at").setType(Type.INT96)));
+
+        assertThat(text(row -> int96.append(values, row))).isEqualTo("1969-12-31 23:59:59");
     }
 
     @Test

@@ -99,7 +99,7 @@ class CsvLayoutsTest {
                 "name,date-of-birth\nann,01-Feb-1990\nbob,03-Feb-1991\n",
                 "k,v\nTotal,oil\nTotalEnergies,3\ntotal,5\n",
                 "k\n(3 rows)\n---\nz\n",
-                "k,v\n a, 1\na , 2\nbcd, 3\n",
+                "k,v\na, 1\nb,2 \nc d,5 \"x\"\n",
                 "k,v\na,C:\\\nb,\\n\n",
                 "ORC,PAR1\nBZh9,x\n"
             })
@@ -160,6 +160,9 @@ class CsvLayoutsTest {
                         "header",
                         "report_lines=skip",
                         "a,b¦c,d/a¦x"),
+                arguments("k,v\ncat,cats\nk,v\n", 3, "header", "report_lines=keep", "k¦v/cat¦cats/k¦v"),
+                arguments("k,v\ncat,cats\nk,v\n", 3, "header", "report_lines=skip", "k¦v/cat¦cats"),
+                arguments("k,v\n a, 1\na , 2\nbcd, 3\n", 2, "spaces", "trim=false", "k¦v/ a¦ 1/a ¦ 2/bcd¦ 3"),
                 arguments("ip\na\nip\nb\n", 3, "header", "report_lines=skip", "ip/a/b"),
                 arguments("ip\na\nip\nb\n", 3, "header", "report_lines=keep", "ip/a/b/ip"),
                 arguments("ip\n(0 rows)\n\n", 2, "(0 rows)", "report_lines=skip", "ip"),
@@ -505,12 +508,27 @@ class CsvLayoutsTest {
         assertThat(table.rows().keySet()).hasSameElementsAs(lines.subList(1, lines.size()));
     }
 
-    /** Each is also an ordinary file: one with a header, and joined shards. */
     @ParameterizedTest
-    @KnownBug("rows-that-look-like-a-header, files-known-15")
-    @ValueSource(strings = {"alice\nbob\ncarol\n", "k,v\ncat,cats\ndog,dogs\nk,v\n"})
-    void fileOfThreeRowsKeepsThemAll(String file) {
-        assertThat(read(file.getBytes(UTF_8), "", 1000).rows()).hasSize(3);
+    @ValueSource(strings = {"k,v\nlate  ,x", "k,v\n\tlate,x", "k,v\nlate, \"x\"", "k, v\nlate, x", "k\nlate "})
+    void paddingIsRefusedWhereverItBegins(String headerAndRow) {
+        List<String> lines = headerAndRow.lines().toList();
+        String rest = lines.getFirst().contains(",") ? ",y\n" : "\n";
+        for (int above : new int[] {0, 33, 5000}) {
+            String file = IntStream.range(0, above + 500)
+                    .mapToObj(row -> row == above ? lines.getLast() + "\n" : "h" + row + rest)
+                    .collect(Collectors.joining("", lines.getFirst() + "\n", ""));
+            AlmanacException refusal = refusal(() -> read(file.getBytes(UTF_8), "", 1 << 16));
+            assertThat(refusal).hasMessageContainingAll("trim=true", "trim=false");
+            assertThat(refusal.problem().details()).containsEntry("line", above + 2L);
+            assertThat(read(file.getBytes(UTF_8), "trim=true", 1 << 16).rows()).containsKey("late");
+        }
+    }
+
+    /** It is also an ordinary file with a header. */
+    @Test
+    @KnownBug("rows-that-look-like-a-header")
+    void listOfThreeWordsKeepsThemAll() {
+        assertThat(read("alice\nbob\ncarol\n".getBytes(UTF_8), "", 1000).rows()).hasSize(3);
     }
 
     /** It is also an ordinary list with a header. */

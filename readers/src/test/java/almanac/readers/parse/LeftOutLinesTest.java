@@ -31,7 +31,8 @@ class LeftOutLinesTest {
     static Stream<Arguments> skips() {
         return Stream.of(
                 arguments("sep=;\n\nk;v\n\n;\na;1\n", "", ""),
-                arguments("k,v\ncat,cats\ndog,dogs\nk,v\n", "", "4 REPEATED_HEADER"),
+                arguments("k,v\ncat,cats\ndog,dogs\nk,v\n", "report_lines=skip", "4 REPEATED_HEADER"),
+                arguments("k,v\ncat,1\ndog,2\nk,v\n", "", "4 REPEATED_HEADER"),
                 arguments("land,os\n----,--\nde,bsd\n\n(1 row)\n", "", "2 REPORT, 5 REPORT"),
                 arguments("Hosts,\nMarch,\n,\nk,v\na,1\n", "", "1 TITLE, 2 TITLE"),
                 arguments("a,1\nb,2\nk,v\nc,3\n", "skip_lines=1&columns=k,v", "1 TITLE, 3 REPEATED_HEADER"),

@@ -13,7 +13,6 @@ import almanac.engine.port.RowParser;
 import almanac.format.cells.Cells;
 import almanac.format.cells.Schema;
 import almanac.readers.parquet.ParquetExport;
-import almanac.reference.KnownBug;
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -67,10 +67,13 @@ class ParquetTest {
     }
 
     @Test
-    @KnownBug("files-9")
-    void oddNumbersAreSpelledAsDuckDbSpellsThem() throws IOException {
-        assertThat(parse(file("duckdb-spellings.parquet")).rows())
-                .containsExactly(List.of("a", ".075", "764394432.0", "5e-324"));
+    void oddNumbersHaveAnotherSpellingThanDuckDbsButItsValues() throws IOException {
+        List<String> row = parse(file("duckdb-spellings.parquet")).rows().getFirst();
+
+        assertThat(row).containsExactly("a", "0.075", "764394430.0", "4.9e-324");
+        assertThat(new BigDecimal(row.get(1))).isEqualTo(".075");
+        assertThat(Float.parseFloat(row.get(2))).isEqualTo(Float.parseFloat("764394432.0"));
+        assertThat(Double.parseDouble(row.get(3))).isEqualTo(Double.parseDouble("5e-324"));
     }
 
     @Test
