@@ -21,6 +21,30 @@ final class BatchResults {
     private String lastError = "";
     private Problem lastProblem = RespReader.problem(lastError);
 
+    /** A result for each lookup, as {@link #next} gives it. Throws unless the reply has just those. */
+    @Nullable
+    Rows[] of(BinaryReader reply, List<PendingLookup> lookups) {
+        @Nullable Rows[] results = new Rows[lookups.size()];
+        for (int place = 0; place < results.length; place++) {
+            PendingLookup lookup = lookups.get(place);
+            results[place] = next(reply, lookup.query, lookup.keys, lookup.columns);
+        }
+        RespCursor.check(reply.remaining() == 0);
+        return results;
+    }
+
+    /** The same for each query of a sub-batch. */
+    @Nullable
+    Rows[] of(BinaryReader reply, SubBatch whole) {
+        @Nullable Rows[] results = new Rows[whole.size];
+        for (int place = 0; place < results.length; place++) {
+            Query query = whole.batch.queries[whole.index[place]];
+            results[place] = next(reply, query, whole.keysOf[place], whole.columns[place]);
+        }
+        RespCursor.check(reply.remaining() == 0);
+        return results;
+    }
+
     /**
      * The next result, which may be a failure. Null if the node can't answer it at once, and wants a {@code LOOKUP}.
      *

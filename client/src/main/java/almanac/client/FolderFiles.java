@@ -30,14 +30,14 @@ import org.jspecify.annotations.Nullable;
  * all tables, and so are deletions, since erased rows must not come back. One thread at a time.
  *
  * <p>The <em>index</em> says whose the folder is, and lists the tables with their versions and ages. A table's file has, for each saved
- * version, a head and then the segments that changed. It is written anew once it has twice the table's size.
+ * version, a head and then the segments that changed. A head names the version that it follows, so a gap reads as damage. It is written anew once it has twice the table's size.
  */
 final class FolderFiles {
     static final String TABLE = ".almanac-table";
     static final String TEMPORARY = ".almanac-new";
 
     static final String INDEX = "almanac-index";
-    private static final String FORMAT = "local tables 2";
+    private static final String FORMAT = "local tables 3";
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int SMALL_FILE_BYTES = 32 << 10;
 
@@ -47,6 +47,9 @@ final class FolderFiles {
     record SavedTenant(String name, LocalTenant.Listing listing, long asOfMillis) {}
 
     record Index(String identity, long tokenExpiresAtMillis, List<SavedTable> tables, List<SavedTenant> tenants) {}
+
+    /** The segments in which a version differs from an earlier one. */
+    record Changes(long sinceVersion, BitSet segments) {}
 
     private interface Writing {
         /** Returns false to give up. */
@@ -144,11 +147,11 @@ final class FolderFiles {
     /**
      * Returns whether the file now has that version.
      *
-     * @param changed the segments that its file lacks, or null for all
+     * @param changed since the version that its file ends with, or null to write it anew
      * @param isWanted asked now and then, so that an image which has gone is neither held nor saved
      */
     boolean writeTable(
-            TableName name, String identity, LocalImage image, @Nullable BitSet changed, BooleanSupplier isWanted)
+            TableName name, String identity, LocalImage image, @Nullable Changes changed, BooleanSupplier isWanted)
             throws IOException {
         Path file = fileOf(name);
         String seal = sealOf(name, identity);
@@ -162,15 +165,18 @@ final class FolderFiles {
         }
         BitSet all = new BitSet();
         all.set(0, image.segments.length);
-        return replace(file, /* isSynced= */ false, out -> writeVersion(image, all, seal, isWanted, out));
+        return replace(
+                file, /* isSynced= */ false, out -> writeVersion(image, new Changes(0, all), seal, isWanted, out));
     }
 
     private static boolean writeVersion(
-            LocalImage image, BitSet segments, String seal, BooleanSupplier isWanted, DataOutputStream out)
+            LocalImage image, Changes changes, String seal, BooleanSupplier isWanted, DataOutputStream out)
             throws IOException {
         LocalShape shape = image.shape;
+        BitSet segments = changes.segments();
         BinaryWriter head = new BinaryWriter(256);
         head.number(image.version);
+        head.number(changes.sinceVersion());
         head.number(image.seed);
         texts(shape.columns().names(), head);
         head.number(shape.columns().keyColumn() + 1L);
@@ -195,12 +201,13 @@ final class FolderFiles {
             throws IOException {
         BinaryReader head = readBlock(in, seal, size);
         long version = head.number();
+        long sinceVersion = head.number();
         long seed = head.number();
         Columns columns = new Columns(texts(head), (int) head.number() - 1, 0);
         LocalShape shape = new LocalShape(columns, Match.valueOf(head.text()), (int) head.number(), bits(head));
         int count = (int) head.number();
         BitSet changed = bits(head);
-        if (before == null ? changed.cardinality() != count : before.seed != seed) {
+        if (before == null ? changed.cardinality() != count : before.version != sinceVersion || before.seed != seed) {
             throw new IOException("A version is missing.");
         }
         byte[][] segments = before == null ? new byte[count][] : before.segments;

@@ -406,27 +406,30 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
                 RespCursor.check(answer instanceof RespReader.Results);
                 answeredTogether(sent, ((RespReader.Results) answer).bytes());
             }
+        } else {
+            RespCursor.check(answer instanceof RespReader.Accepted || answer instanceof RespReader.Failed);
         }
     }
 
+    /** Results name neither table nor key, so none is handed out until the whole reply has been found to fit its command. */
     private void answeredTogether(Sent sent, BinaryReader reply) {
-        BatchResults results = lane.results();
         SubBatch whole = sent.whole;
         if (whole == null) {
-            for (PendingLookup lookup : sent.lookups(this)) {
-                answeredInBatch(lookup, results.next(reply, lookup.query, lookup.keys, lookup.columns));
+            List<PendingLookup> lookups = sent.lookups(this);
+            @Nullable Rows[] results = lane.results().of(reply, lookups);
+            for (int place = 0; place < results.length; place++) {
+                answeredInBatch(lookups.get(place), results[place]);
             }
+            return;
         }
-        while (whole != null && whole.taken < whole.size) {
-            int place = whole.taken;
-            Query query = whole.batch.queries[whole.index[place]];
-            Rows rows = results.next(reply, query, whole.keysOf[place], whole.columns[place]);
-            whole.taken++;
+        @Nullable Rows[] results = lane.results().of(reply, whole);
+        while (whole.taken < whole.size) {
+            int place = whole.taken++;
+            Rows rows = results[place];
             if (rows == null || !lane.tryAnswer(whole, place, rows)) {
                 answeredInBatch(whole.lookup(place, this), rows);
             }
         }
-        RespCursor.check(reply.remaining() == 0);
     }
 
     /** @param rows null if the node wants a {@code LOOKUP} */

@@ -3,14 +3,10 @@ package almanac.client;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,7 +15,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,18 +31,15 @@ final class LocalFolder {
     /** A clock that was set back further than this can't tell how old the tables are. */
     private static final long CLOCK_SLACK_MILLIS = 60_000;
 
-    /** Those that this process has locked. Closing a second channel to a lock's file would release it. */
-    private static final Set<Path> LOCKED = ConcurrentHashMap.newKeySet();
-
-    /** @param changed the segments that its file lacks, or null for all */
+    /** @param changed since the image that was handed over last, or null if all has */
     private record Saving(
             LocalTable table,
             LocalImage image,
             int generation,
-            @Nullable BitSet changed,
+            FolderFiles.@Nullable Changes changed,
             long asOfMillis) {}
 
-    private record Lock(Path folder, FileChannel channel, FolderFiles files) {}
+    private record Lock(Path folder, FolderLock taken, FolderFiles files) {}
 
     private final LocalTables owner;
     private final @Nullable Path folder;
@@ -159,8 +151,8 @@ final class LocalFolder {
         for (LocalTable table : owner.byName.values()) {
             LocalImage image = table.image;
             if (image != null && table.currentAsOfMillis != LocalClock.NEVER) {
-                tables.add(new Saving(table, image, table.generation, table.unsaved, table.currentAsOfMillis + toWall));
-                table.unsaved = new BitSet(0);
+                tables.add(new Saving(
+                        table, image, table.generation, table.takeUnsaved(), table.currentAsOfMillis + toWall));
             }
         }
         // A process with a smaller budget takes the first.
@@ -191,7 +183,6 @@ final class LocalFolder {
         IOException failure = null;
         for (Saving saving = tables.poll(); saving != null; saving = tables.poll()) {
             if (!toDelete.isEmpty()) {
-                // It may not end the loop: a table that was passed over would later be added to, without these changes.
                 attempt(this::deleteErased);
             }
             try {
@@ -214,11 +205,14 @@ final class LocalFolder {
         TableName name = saving.table().table;
         Long last = versions.remove(name);
         long version = saving.image().version;
-        if (last != null && Math.abs(last) == version && saving.changed() != null) {
+        FolderFiles.Changes changed = saving.changed();
+        if (last != null && changed != null && Math.abs(last) == version) {
             versions.put(name, last);
             return true;
         }
-        BitSet changed = last != null && last > 0 ? saving.changed() : null;
+        if (last == null || (changed != null && changed.sinceVersion() != last)) {
+            changed = null;
+        }
         boolean isWritten = files.writeTable(
                 name, identity, saving.image(), changed, () -> saving.table().generation == saving.generation());
         if (isWritten) {
@@ -258,38 +252,23 @@ final class LocalFolder {
 
     /** Null if there is no folder, or another has it. */
     private @Nullable FolderFiles takeLock() throws IOException {
-        Path real = folder == null ? null : Files.createDirectories(folder).toRealPath();
-        if (real == null || !LOCKED.add(real)) {
+        if (folder == null) {
             return null;
         }
-        FileChannel channel = null;
-        try {
-            channel =
-                    FileChannel.open(real.resolve("almanac-lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-            lock = channel.tryLock() == null ? null : new Lock(real, channel, new FolderFiles(real, token));
-        } catch (OverlappingFileLockException heldByAnotherClassLoader) {
-            return null;
-        } finally {
-            if (lock == null) {
-                LOCKED.remove(real);
-                if (channel != null) {
-                    channel.close();
-                }
-            }
-        }
-        return lock == null ? null : lock.files();
+        Path real = Files.createDirectories(folder).toRealPath();
+        FolderFiles files = new FolderFiles(real, token);
+        FolderLock taken = new FolderLock(real);
+        Lock held = new Lock(real, taken, files);
+        lock = taken.tryTake() ? held : null;
+        return lock == null ? null : files;
     }
 
     private void unlock() throws IOException {
         Lock held = lock;
-        lock = null;
         if (held != null) {
-            try {
-                held.channel().close();
-            } finally {
-                LOCKED.remove(held.folder());
-            }
+            held.taken().release();
         }
+        lock = null;
     }
 
     /** Of its own files. The folder may have others. */

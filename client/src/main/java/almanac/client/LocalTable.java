@@ -52,9 +52,8 @@ final class LocalTable extends Followed {
     /** The most that its last {@code FOLLOW} would take. */
     long askedBytes;
 
-    /** The segments that the folder lacks, or null if it lacks the table. */
-    @Nullable
-    BitSet unsaved;
+    /** What has changed since the folder was last handed an image, or null if the present one is not made of that. */
+    private FolderFiles.@Nullable Changes unsaved;
 
     private final LocalTables owner;
     private @Nullable ImageBuilder builder;
@@ -94,8 +93,15 @@ final class LocalTable extends Followed {
         currentAsOfMillis = asOfMillis;
         owner.room.count(saved.bytes);
         publish(saved);
-        unsaved = new BitSet();
+        unsaved = new FolderFiles.Changes(saved.version, new BitSet(0));
         isWanted = true;
+    }
+
+    /** For when the folder is handed the present image. Returns what has changed since the last, or null if that is everything. */
+    FolderFiles.@Nullable Changes takeUnsaved() {
+        FolderFiles.Changes taken = unsaved;
+        unsaved = new FolderFiles.Changes(Objects.requireNonNull(image).version, new BitSet(0));
+        return taken;
     }
 
     /** Its rows leave the process and the folder. */
@@ -242,7 +248,7 @@ final class LocalTable extends Followed {
         if (touched == null) {
             beginGeneration();
         } else if (unsaved != null) {
-            unsaved.or(touched);
+            unsaved.segments().or(touched);
         }
         publish(next);
     }

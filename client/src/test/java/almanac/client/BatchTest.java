@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -216,6 +217,19 @@ class BatchTest extends FakeCluster {
                 columns.replace("0002", "0302") + "030178",
                 "03ffffffffffffffffffffff01")) {
             assertThatThrownBy(() -> decode(hex, lookup), hex).isInstanceOf(IllegalStateException.class);
+        }
+    }
+
+    @Test
+    void replyWithMoreResultsThanQueriesGivesNoRow() {
+        byte[] otherQuerysRow = HexFormat.of().parseHex("0001" + "03" + "0178");
+        for (int queries : List.of(1, 20)) {
+            lookups = almanac.openLookups(PATIENT);
+            answeringCopy(PRICES).strayResults.add(otherQuerysRow);
+
+            assertThat(lookups.getAll(
+                            Stream.generate(() -> query("k")).limit(queries).toList()))
+                    .allSatisfy(rows -> assertThat(rows.value(0, "node")).isIn("a", "b"));
         }
     }
 

@@ -31,6 +31,9 @@ final class FakeCopy implements AutoCloseable {
     /** Each refuses one whole BATCH. */
     final Queue<String> batchErrors = new ConcurrentLinkedQueue<>();
 
+    /** Each is put before the results of one BATCH, as if the node had run other queries too. */
+    final Queue<byte[]> strayResults = new ConcurrentLinkedQueue<>();
+
     /** Whole lines, without their dash. */
     final Map<String, String> errorsByTable = new ConcurrentHashMap<>();
 
@@ -157,6 +160,10 @@ final class FakeCopy implements AutoCloseable {
             return;
         }
         BinaryWriter results = new BinaryWriter(64);
+        byte[] stray = strayResults.poll();
+        if (stray != null) {
+            results.raw(stray, 0, stray.length);
+        }
         queries.forEach(query -> writeResult(query, results));
         ByteArrayOutputStream reply = new ByteArrayOutputStream();
         reply.writeBytes(ExactText.utf8("$" + results.length() + "\r\n"));

@@ -62,12 +62,25 @@ class LocalImageTest {
         files.writeTable(TABLE, "cluster", image, null, () -> true);
         for (int step = 0; step < 100; step++) {
             ImageBuilder edit = changed(image, 2);
+            FolderFiles.Changes changes = new FolderFiles.Changes(image.version, edit.touched);
             image = edit.build(image.version + 1, SHAPE);
-            files.writeTable(TABLE, "cluster", image, edit.touched, () -> true);
+            files.writeTable(TABLE, "cluster", image, changes, () -> true);
 
             assertThat(rowsOf(read(files, image.version))).isEqualTo(model);
             assertThat(Files.size(files.fileOf(TABLE))).isLessThan(3 * image.bytes);
         }
+    }
+
+    @Test
+    void fileThatLacksOneChangeIsNeverRead(@TempDir Path folder) throws IOException {
+        FolderFiles files = new FolderFiles(folder, "token");
+        LocalImage first = whole(KEYS);
+        files.writeTable(TABLE, "cluster", first, null, () -> true);
+        LocalImage unsaved = changed(first, 1).build(2, SHAPE);
+        ImageBuilder edit = changed(unsaved, 1);
+        files.writeTable(TABLE, "cluster", edit.build(3, SHAPE), new FolderFiles.Changes(2, edit.touched), () -> true);
+
+        assertThat(read(files, 3)).isNull();
     }
 
     @Test

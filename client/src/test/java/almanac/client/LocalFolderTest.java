@@ -1,0 +1,62 @@
+package almanac.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The folder of local tables, beside other users of it and nodes that can't be followed. */
+class LocalFolderTest extends FakeCluster {
+    @TempDir
+    Path folder;
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void lockHoldsThoughAnotherClassLoaderTriesForIt() throws Exception {
+        lookups = almanac.openLookups(PATIENT.withLocalBytes(1 << 20).withLocalFolder(folder));
+        List<URL> classPath = new ArrayList<>();
+        for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+            classPath.add(Path.of(entry).toUri().toURL());
+        }
+        try (var other = new URLClassLoader(classPath.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+            Class<?> client = other.loadClass(Almanac.class.getName());
+            Class<?> options = other.loadClass(LookupOptions.class.getName());
+            Object local = options.getMethod("withLocalFolder", Path.class)
+                    .invoke(options.getField("LOCAL").get(null), folder);
+            try (AutoCloseable second = (AutoCloseable) client.getMethod("connect", String.class, String.class)
+                    .invoke(null, http.url().toString(), "secret")) {
+                client.getMethod("openLookups", options).invoke(second, local);
+            }
+        }
+
+        assertThat(isLockedAgainstOtherProcesses()).isTrue();
+        lookups.close();
+        assertThat(isLockedAgainstOtherProcesses()).isFalse();
+    }
+
+    /** This process's descriptors list their locks. */
+    private boolean isLockedAgainstOtherProcesses() throws IOException {
+        String inode = ":" + Files.getAttribute(folder.resolve("almanac-lock"), "unix:ino") + " ";
+        for (File descriptor : new File("/proc/self/fdinfo").listFiles()) {
+            try {
+                if (Files.readAllLines(descriptor.toPath()).stream()
+                        .anyMatch(line -> line.contains("WRITE") && line.contains(inode))) {
+                    return true;
+                }
+            } catch (IOException closedMeanwhile) {
+                // It holds no lock.
+            }
+        }
+        return false;
+    }
+}
