@@ -119,6 +119,9 @@ export function headersOfWrite(path) {
   return { ...tenantHeader(path), "Idempotency-Key": `web-${crypto.getRandomValues(new Uint32Array(4)).join("-")}` };
 }
 
+/** One of these that has no value is sent as it is, for the cluster to refuse. Left out, it would be a guard that is off. */
+const CONDITIONS = new Set(["base", "unchanged_since"]);
+
 /**
  * One attempt. It throws unless the reply is a success.
  * @param {string} method
@@ -128,13 +131,13 @@ export function headersOfWrite(path) {
 export async function request(method, path, { query = {}, body, headers, signal } = {}) {
   const given = Object.entries(query)
     .flatMap(([name, values]) => [values].flat().map((value) => [name, value]))
-    .filter(([, value]) => value !== undefined && value !== null && value !== "");
+    .filter(([name, value]) => CONDITIONS.has(String(name)) || (value !== undefined && value !== null && value !== ""));
   const search = given.map(([name, value]) => `${name}=${encodeURIComponent(String(value))}`).join("&");
   const response = await answered(
     fetch(search ? `${path}?${search}` : path, {
       method,
       headers: { ...authorization(), ...(body !== undefined && { "Content-Type": "application/json" }), ...headers },
-      body: JSON.stringify(body),
+      body: JSON.stringify(body, (name, value) => (CONDITIONS.has(name) ? (value ?? null) : value)),
       signal: signal ?? AbortSignal.timeout(TIMEOUT_MILLIS),
     }),
   );

@@ -43,6 +43,7 @@ final class Call {
     private long partBytes;
     private boolean lengthy;
     private boolean streamed;
+    private boolean hadOtherAttempt;
 
     private Call(String method, String path) {
         this.method = method;
@@ -267,6 +268,15 @@ final class Call {
         return get("/v1/in-hand")
                 .header(IDEMPOTENCY_KEY, Objects.requireNonNull(idempotencyKey()))
                 .expecting("in_hand");
+    }
+
+    void noteOtherAttempt() {
+        hadOtherAttempt = true;
+    }
+
+    /** For a write that has its reply: whether another of its attempts may have been saved, or may be yet. */
+    boolean hadOtherAttempt() {
+        return hadOtherAttempt;
     }
 
     boolean isLengthy() {

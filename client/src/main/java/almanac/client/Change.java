@@ -22,7 +22,7 @@ public record Change(JsonTree json) implements Authored {
         return Json.row(json.path("row"));
     }
 
-    /** Empty if the cluster is of release 0.2.0. */
+    /** Empty if that is no longer known. */
     public Optional<Instant> time() {
         return json.path("time").stringValueOpt().map(Instant::parse);
     }

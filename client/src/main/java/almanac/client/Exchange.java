@@ -299,6 +299,9 @@ final class Exchange {
             attempt.node().noteSaved(System.nanoTime() - attempt.sentAtNanos());
         }
         if (response.isSuccess()) {
+            if (hasUnsettledAttempt()) {
+                call.noteOtherAttempt();
+            }
             return call.isStreamed()
                     ? response.watching(transport.connections(), attempt.node(), patienceNanos)
                     : response;

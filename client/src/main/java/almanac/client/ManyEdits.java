@@ -5,9 +5,11 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -32,9 +34,20 @@ final class ManyEdits {
         final TableEdit edit;
         final byte[] json;
 
-        /** Null unless it may have been saved. */
+        /** The tenant's id under which an earlier call sent it. */
+        @Nullable
+        String earlierTenantId;
+
+        /** The one that this call has added to it. */
+        @Nullable
+        String tenantId;
+
+        /** Null unless a result has left it open. */
         @Nullable
         Problem leftOpenBy;
+
+        /** Whether it was in a request whose reply was lost. */
+        boolean wasLost;
 
         @Nullable
         Outcome<Commit> outcome;
@@ -42,6 +55,17 @@ final class ManyEdits {
         Pending(TableEdit edit) {
             this.edit = edit;
             this.json = edit.json();
+        }
+
+        TenantIds.Write write() {
+            return new TenantIds.Write(edit.table().tenant(), edit.idempotencyKey());
+        }
+
+        /** Whether another sending may have been saved despite that refusal. The right to edit rests on the token, which a request's attempts share. */
+        boolean isRetry(Problem refusal) {
+            return edit.mayBeSaved()
+                    || leftOpenBy != null
+                    || (wasLost && !refusal.code().equals("forbidden"));
         }
 
         void giveUp(Problem last) {
@@ -52,6 +76,12 @@ final class ManyEdits {
     private final Transport transport;
     private final List<Pending> all;
     private final List<Pending> open;
+
+    /** For the edits that are new. Empty for a tenant whose id isn't to be sent. */
+    private final Map<String, Optional<String>> tenantIds = new HashMap<>();
+
+    /** Those that may have got one of these edits. None of the others may go to the next tenant of that name. */
+    private final Set<String> reachedTenants = new HashSet<>();
 
     ManyEdits(Transport transport, List<TableEdit> edits) {
         this.transport = transport;
@@ -74,9 +104,21 @@ final class ManyEdits {
                 pause(leftOpen, deadlineNanos);
             }
         }
+        all.forEach(this::noteForRetries);
         return all.stream()
                 .map(pending -> Objects.requireNonNull(pending.outcome))
                 .toList();
+    }
+
+    private void noteForRetries(Pending pending) {
+        if (!(pending.outcome instanceof Outcome.Refused)) {
+            pending.edit.noteMayBeSavedIn(pending.tenantId);
+        }
+        if (pending.outcome instanceof Outcome.Unknown) {
+            transport.tenantIds().leftOpen(pending.write(), pending.tenantId);
+        } else if (pending.outcome instanceof Outcome.Committed) {
+            transport.tenantIds().settled(pending.write());
+        }
     }
 
     /** Whether a request with so many edits takes another, with which it has so many bytes. */
@@ -98,28 +140,73 @@ final class ManyEdits {
 
     /** Returns what has left the first of them open that is worth sending again. */
     private @Nullable Problem sendFirst() {
-        List<byte[]> first = new ArrayList<>();
-        int bytes = 0;
-        for (Pending pending : open) {
-            bytes += pending.json.length;
-            if (!fits(first.size(), bytes)) {
-                break;
-            }
-            first.add(pending.json);
-        }
-        Call call = callOf(first, open.get(0).edit.idempotencyKey());
         try {
-            return judge(transport.send(call).json().required("results"), first.size());
+            List<byte[]> first = new ArrayList<>();
+            int bytes = 0;
+            for (Pending pending : open) {
+                byte[] json = tied(pending);
+                bytes += json.length;
+                if (!fits(first.size(), bytes)) {
+                    break;
+                }
+                first.add(json);
+            }
+            Call call = callOf(first, open.get(0).edit.idempotencyKey());
+            JsonTree results = transport.send(call).json().required("results");
+            for (int index = 0; index < first.size(); index++) {
+                Pending pending = open.get(index);
+                pending.wasLost |= call.hadOtherAttempt();
+                if (pending.wasLost || !isOfOtherTenant(new Problem(0, results.path(index)))) {
+                    reachedTenants.add(pending.edit.table().tenant());
+                }
+            }
+            return judge(results, first.size());
         } catch (AlmanacClientException failure) {
             open.forEach(pending -> fail(pending, failure));
             return null;
         }
     }
 
-    /** A refusal of a whole request for its size says nothing of an attempt at a larger node. */
+    /** Its JSON, with its tenant's id if the token outlives tenants. */
+    private byte[] tied(Pending pending) {
+        if (pending.edit.namesTenantId()) {
+            return pending.json;
+        }
+        TenantIds ids = transport.tenantIds();
+        TenantIds.Write write = pending.write();
+        String sent = pending.edit.sentTenantId();
+        pending.earlierTenantId = sent != null ? sent : ids.earlierId(write);
+        String id = pending.earlierTenantId != null
+                ? pending.earlierTenantId
+                : tenantIds
+                        .computeIfAbsent(write.tenant(), unused -> Optional.ofNullable(ids.presentId(write)))
+                        .orElse(null);
+        pending.tenantId = id;
+        return id == null ? pending.json : pending.edit.json(id);
+    }
+
+    private static boolean isOfOtherTenant(Problem problem) {
+        return problem.code().equals("tenant_changed");
+    }
+
+    /** Returns false unless the edit is new, and only had an old id from this client's memory. */
+    private boolean tieAnew(Pending pending, Problem changed) {
+        String tenant = pending.edit.table().tenant();
+        String present = transport.tenantIds().learn(tenant, changed);
+        if (present == null
+                || pending.tenantId == null
+                || pending.earlierTenantId != null
+                || reachedTenants.contains(tenant)) {
+            return false;
+        }
+        tenantIds.put(tenant, Optional.of(present));
+        return true;
+    }
+
+    /** A refusal of a whole request says nothing of other sendings, nor one for its size of an attempt at a larger node. */
     private static void fail(Pending pending, AlmanacClientException ofAll) {
         if (ofAll instanceof RefusedException refused
-                && pending.leftOpenBy == null
+                && !pending.isRetry(refused.problem())
                 && refused.problem().status() != 413) {
             pending.outcome = new Outcome.Refused<>(refused);
         } else {
@@ -140,13 +227,17 @@ final class ManyEdits {
                 continue;
             }
             Problem problem = new Problem(result.required("status").asInt(), result);
-            if (problem.code().equals("tenant_changed")) {
-                pending.giveUp(problem);
+            if (isOfOtherTenant(problem)) {
+                if (tieAnew(pending, problem)) {
+                    first = first == null ? problem : first;
+                } else {
+                    pending.giveUp(problem);
+                }
             } else if (!Response.isPassing(problem.status())) {
                 transport
                         .seen()
                         .saw(pending.edit.table(), problem.detail("version").asLong(0));
-                pending.outcome = Outcome.ofFailure(new RefusedException(problem), pending.leftOpenBy != null);
+                pending.outcome = Outcome.ofFailure(new RefusedException(problem), pending.isRetry(problem));
             } else if (LASTING.contains(problem.code()) || stuck.containsKey(pending.edit.table())) {
                 stuck.putIfAbsent(pending.edit.table(), problem);
             } else {

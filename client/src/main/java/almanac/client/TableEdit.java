@@ -8,19 +8,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An edit that is a write of its own, for {@link Almanac#edit}. It has its idempotency key from the start, so sending this
- * object again is a retry. Immutable.
+ * object again is a retry. So may be the first sending of one whose key is the caller's own. Thread-safe.
  */
 public final class TableEdit {
     private static final String KEY = "idempotency_key";
+    private static final String TENANT_ID = "tenant_id";
 
     private final TableName table;
     private final String idempotencyKey;
     private final String json;
+    private final boolean namesTenantId;
+    private volatile boolean mayBeSaved;
+    private volatile @Nullable String sentTenantId;
 
-    private TableEdit(TableName table, String idempotencyKey, String json) {
+    private TableEdit(
+            TableName table, String idempotencyKey, String json, boolean namesTenantId, boolean hasCallersKey) {
         this.table = table;
         this.idempotencyKey = idempotencyKey;
         this.json = json;
+        this.namesTenantId = namesTenantId;
+        this.mayBeSaved = hasCallersKey;
     }
 
     /** @param table as {@code tenant/table} */
@@ -39,8 +46,9 @@ public final class TableEdit {
                 (String) fields.computeIfAbsent(KEY, unused -> UUID.randomUUID().toString());
         fields.put("tenant", table.tenant());
         fields.put("table", table.table());
-        fields.computeIfAbsent("tenant_id", unused -> tenantId != null ? tenantId : TenantIds.idIn(key));
-        return new TableEdit(table, key, new String(Json.bytes(fields), StandardCharsets.UTF_8));
+        fields.computeIfAbsent(TENANT_ID, unused -> tenantId);
+        return new TableEdit(
+                table, key, new String(Json.bytes(fields), StandardCharsets.UTF_8), tenantId != null, options.hasKey());
     }
 
     /**
@@ -51,7 +59,11 @@ public final class TableEdit {
     public static TableEdit parse(String json) {
         JsonTree fields = JsonTree.parse(json);
         return new TableEdit(
-                new TableName(textOf(fields, "tenant"), textOf(fields, "table")), textOf(fields, KEY), json);
+                new TableName(textOf(fields, "tenant"), textOf(fields, "table")),
+                textOf(fields, KEY),
+                json,
+                fields.has(TENANT_ID),
+                /* hasCallersKey= */ true);
     }
 
     private static String textOf(JsonTree fields, String name) {
@@ -68,7 +80,35 @@ public final class TableEdit {
         return idempotencyKey;
     }
 
+    /** Whether an earlier call, perhaps of another process, may have saved it. */
+    boolean mayBeSaved() {
+        return mayBeSaved;
+    }
+
+    boolean namesTenantId() {
+        return namesTenantId;
+    }
+
+    /** The id of the tenant in which this object may have been saved, if it was sent with one. */
+    @Nullable
+    String sentTenantId() {
+        return sentTenantId;
+    }
+
+    void noteMayBeSavedIn(@Nullable String tenantId) {
+        if (tenantId != null) {
+            sentTenantId = tenantId;
+        }
+        mayBeSaved = true;
+    }
+
     byte[] json() {
         return ExactText.utf8(json);
+    }
+
+    /** With a tenant's id, which it must not name already. */
+    byte[] json(String tenantId) {
+        String field = new String(Json.bytes(Map.of(TENANT_ID, tenantId)), StandardCharsets.UTF_8);
+        return ExactText.utf8(field.substring(0, field.length() - 1) + "," + json.substring(json.indexOf('{') + 1));
     }
 }

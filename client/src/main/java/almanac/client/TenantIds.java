@@ -30,7 +30,7 @@ final class TenantIds {
     /** The ids of the writes whose outcome is unknown, and whose keys are their callers' own. */
     private final Map<Write, String> unsettled = new ConcurrentHashMap<>();
 
-    private record Write(String tenant, String key) {
+    record Write(String tenant, String key) {
         static @Nullable Write of(Call call) {
             String key = call.idempotencyKey();
             String tenant = key == null ? null : call.tenant();
@@ -56,14 +56,32 @@ final class TenantIds {
         if (write == null) {
             return;
         }
-        String id = earlierId(write);
-        if (id == null && outlivesTenants) {
-            String known = byTenant.get(write.tenant());
-            id = known != null ? known : ask(write);
-        }
+        String earlier = earlierId(write);
+        String id = earlier != null ? earlier : presentId(write);
         if (id != null) {
             tie(call, id);
         }
+    }
+
+    /** For a new write. It may be out of date. Null if the token needs none, or may not know it. */
+    @Nullable
+    String presentId(Write write) {
+        if (!outlivesTenants) {
+            return null;
+        }
+        String known = byTenant.get(write.tenant());
+        return known != null ? known : ask(write);
+    }
+
+    /** Notes and returns the id that {@code tenant_changed} gives, if it gives one. */
+    @Nullable
+    String learn(String tenant, Problem changed) {
+        String present = changed.detail("tenant_id").asString("");
+        if (present.isEmpty()) {
+            return null;
+        }
+        keep(byTenant, tenant, present);
+        return present;
     }
 
     /**
@@ -73,12 +91,8 @@ final class TenantIds {
      */
     boolean tieAnew(Call call, Problem changed, boolean mayHaveLanded) {
         Write write = Write.of(call);
-        String present = changed.detail("tenant_id").asString("");
-        if (write == null || present.isEmpty()) {
-            return false;
-        }
-        keep(byTenant, write.tenant(), present);
-        if (mayHaveLanded || (!call.hasMadeKey() && earlierId(write) != null)) {
+        String present = write == null ? null : learn(write.tenant(), changed);
+        if (write == null || present == null || mayHaveLanded || (!call.hasMadeKey() && earlierId(write) != null)) {
             return false;
         }
         tie(call, present);
@@ -87,8 +101,10 @@ final class TenantIds {
 
     /** A later call under the same key is a retry of this one. */
     void leftOpen(Call call) {
-        Write write = Write.of(call);
-        String id = call.tenantId();
+        leftOpen(Write.of(call), call.tenantId());
+    }
+
+    void leftOpen(@Nullable Write write, @Nullable String id) {
         if (write != null && id != null && earlierId(write) == null) {
             keep(unsettled, write, id);
         }
@@ -96,7 +112,10 @@ final class TenantIds {
 
     /** A later call under the same key may be a script that fills the next tenant. */
     void settled(Call call) {
-        Write write = unsettled.isEmpty() ? null : Write.of(call);
+        settled(unsettled.isEmpty() ? null : Write.of(call));
+    }
+
+    void settled(@Nullable Write write) {
         if (write != null) {
             unsettled.remove(write);
         }
@@ -111,13 +130,15 @@ final class TenantIds {
         call.header(HEADER, id).endMadeKeyWith(IN_KEY + id);
     }
 
-    private @Nullable String earlierId(Write write) {
+    /** The id under which it was sent before, as far as its key or this client tells. */
+    @Nullable
+    String earlierId(Write write) {
         String id = idIn(write.key());
         return id != null ? id : unsettled.get(write);
     }
 
     /** Null unless this library made the key, with the admin token. */
-    static @Nullable String idIn(String idempotencyKey) {
+    private static @Nullable String idIn(String idempotencyKey) {
         Matcher key = KEY_WITH_ID.matcher(idempotencyKey);
         return key.lookingAt() ? key.group(1) : null;
     }

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public final class WriteOptions {
 
     /**
      * Refuses an edit with {@code row_changed} unless the row still has this {@link RowReply#etag()}, and a change of settings
-     * with {@code settings_changed} unless they still have this {@link TableInfo#settingsTag()}.
+     * with {@code settings_changed} unless they still have this {@link TableInfo#settingsTag()}. A row that is absent has no ETag: use {@link #ifAbsent}.
      */
     public WriteOptions ifMatch(String etag) {
         return with("If-Match", etag);
@@ -70,7 +71,7 @@ public final class WriteOptions {
 
     private WriteOptions with(String header, String value) {
         Map<String, String> more = new HashMap<>(headers);
-        more.put(header, value);
+        more.put(header, Objects.requireNonNull(value, () -> header + " can't be null."));
         return new WriteOptions(more, query);
     }
 

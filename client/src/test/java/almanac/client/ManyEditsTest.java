@@ -1,6 +1,7 @@
 package almanac.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 
 import almanac.client.FakeHttpNode.Answer;
 import java.time.Duration;
@@ -72,6 +73,39 @@ class ManyEditsTest {
 
         answers.addAll(List.of(Answer.HANG_UP, Answer.error(413, "too_large")));
         assertThat(send(edits("a/t"))).containsExactly("Unknown");
+    }
+
+    @Test
+    void conditionOrKeyThatIsNullIsRefused() {
+        assertThatNullPointerException().isThrownBy(() -> WriteOptions.DEFAULT.ifMatch(null));
+        assertThatNullPointerException().isThrownBy(() -> WriteOptions.DEFAULT.idempotencyKey(null));
+    }
+
+    @Test
+    void editThatMayHaveBeenSentBeforeIsRefusedOnlyByWhatSpeaksForItsKey() {
+        List<TableEdit> leftOpen = edits("a/t");
+        answer(error(507, "storage_full"));
+        assertThat(send(leftOpen)).containsExactly("Unknown");
+        List<TableEdit> ofEarlierRun = List.of(
+                TableEdit.parse("{'tenant':'a','table':'t','idempotency_key':'1'}".replace('\'', '"')),
+                TableEdit.of(new TableName("a", "t"), Edit.delete("k"), WriteOptions.DEFAULT.idempotencyKey("2")));
+
+        for (TableEdit edit : List.of(leftOpen.get(0), ofEarlierRun.get(0), ofEarlierRun.get(1))) {
+            answers.add(Answer.error(401, "unauthorized"));
+            assertThat(send(List.of(edit))).containsExactly("Unknown");
+            answer(error(403, "forbidden"));
+            assertThat(send(List.of(edit))).containsExactly("Unknown");
+            answer(error(412, "row_changed"));
+            assertThat(send(List.of(edit))).containsExactly("Refused");
+        }
+    }
+
+    @Test
+    void deletedTenantSaysNothingOfAnEditWhoseReplyWasLost() {
+        answers.add(Answer.HANG_UP);
+        answer(error(404, "tenant_not_found"), error(403, "forbidden"));
+
+        assertThat(send(edits("a/t", "b/t"))).containsExactly("Unknown", "Refused");
     }
 
     private void answer(String... results) {

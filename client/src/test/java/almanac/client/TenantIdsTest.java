@@ -78,13 +78,52 @@ class TenantIdsTest {
         assertThat(unknown(() -> table.delete("b", open)).code()).isEqualTo("tenant_changed");
     }
 
+    @Test
+    void oneOfManyEditsIsNeverRetriedInTheNextTenant() {
+        ownTenant = () -> {
+            makeAgain();
+            return Answer.HANG_UP;
+        };
+        List<TableEdit> lost = List.of(TableEdit.of("acme/prices", Edit.delete("a")));
+
+        assertThat(admin.edit(lost).get(0)).isInstanceOf(Outcome.Unknown.class);
+        try (Almanac later = connect("secret")) {
+            assertThat(later.edit(lost).get(0)).isInstanceOf(Outcome.Unknown.class);
+        }
+    }
+
+    @Test
+    void parsedEditIsTiedWhileItsOutcomeIsUnknownAndANewOneGoesToThePresentTenant() {
+        String line = " {\"tenant\":\"acme\",\"table\":\"prices\",\"idempotency_key\":\"%s\"}";
+        ownTenant = () -> Answer.error(507, "storage_full");
+        assertThat(admin.edit(List.of(TableEdit.parse(line.formatted("open")))).get(0))
+                .isInstanceOf(Outcome.Unknown.class);
+        makeAgain();
+
+        assertThat(admin.edit(List.of(TableEdit.parse(line.formatted("new")))).get(0))
+                .isInstanceOf(Outcome.Committed.class);
+        assertThat(admin.edit(List.of(TableEdit.parse(line.formatted("open")))).get(0))
+                .isInstanceOf(Outcome.Unknown.class);
+    }
+
     private void makeAgain() {
         node.tenantId = NEXT;
         ownTenant = () -> SAVED;
     }
 
     private Answer answer(FakeHttpNode.Request request) {
-        String id = request.headers().getFirst(TenantIds.HEADER);
+        if (!request.target().equals("/v1/edits")) {
+            return answer(request.headers().getFirst(TenantIds.HEADER));
+        }
+        Answer own =
+                answer(JsonTree.parse(request.body()).at("/edits/0/tenant_id").asString(null));
+        return own.equals(Answer.HANG_UP)
+                ? own
+                : Answer.ok("{'results':[{'status':" + own.status() + ","
+                        + own.body().substring(1) + "]}");
+    }
+
+    private Answer answer(String id) {
         return id == null || id.equals(node.tenantId)
                 ? ownTenant.get()
                 : new Answer(

@@ -50,10 +50,12 @@ public final class ApplyCommand extends ClientCommand {
                             unknown.cause().problem().json();
                     });
         }
-        output.remark((outcomes.size() - refused - open) + " saved, " + refused + " refused"
-                + (open == 0
-                        ? "."
-                        : ", and " + open + " may be saved or not. To settle those, run the command again."));
+        output.remark(
+                (outcomes.size() - refused - open) + " saved, " + refused + " refused"
+                        + (open == 0
+                                ? "."
+                                : ", and " + open
+                                        + " may be saved or not. To settle those, run the command again, with a token that may edit their tables."));
         return open > 0 ? Exit.OUTCOME_UNKNOWN : refused > 0 ? Exit.FAILED : Exit.OK;
     }
 

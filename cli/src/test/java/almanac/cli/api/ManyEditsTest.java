@@ -59,6 +59,21 @@ class ManyEditsTest extends ApiContract {
     }
 
     @Test
+    void conditionThatIsNullIsRefusedByEveryRoute() {
+        for (String condition : List.of("if_match", "if_absent", "unchanged_since", "tenant_id")) {
+            assertThat(send(http, edit(condition, "'op':'delete','key':'a','" + condition + "':null")))
+                    .containsExactly("400 invalid_request");
+        }
+        http.post(table + "/edits", "{'edits':[{'op':'delete','key':'a','unchanged_since':null}]}")
+                .fails(400, "invalid_request");
+        for (String condition : List.of("'base':null", "'base':1,'on_conflict':null")) {
+            http.post(table + "/restore", "{'version':1," + condition + "}").fails(400, "invalid_request");
+        }
+
+        assertThat(http.get(table).ok().path("version").asLong()).isOne();
+    }
+
+    @Test
     void keyHasOneOutcomeByBothRoutes() {
         String etag = http.get(table + "/rows/a?min_version=1").header("ETag");
         keyed("1")

@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The query options of a request, or the fields of a JSON object in its body. Names that aren't known are refused, so
- * that a typo can't switch a guard off. A JSON null is the same as a field left out.
+ * that a typo can't switch a guard off. A JSON null is the same as a field left out, but for the same reason no condition may be null.
  */
 public final class Fields {
     public static final Fields NONE = new Fields(Map.of());
 
     private static final Set<String> REPEATABLE = Set.of("rename", "key", "where", "columns");
+    private static final Set<String> CONDITIONS =
+            Set.of("if_match", "if_absent", "unchanged_since", "tenant_id", "base", "on_conflict");
     private static final int DEFAULT_PAGE_ITEMS = 100;
     private static final int MAX_PAGE_ITEMS = 10_000;
 
@@ -61,6 +63,11 @@ public final class Fields {
         Map<?, ?> values = object(json, what);
         for (Object name : values.keySet()) {
             requireKnown("field", name, known);
+            if (values.get(name) == null && CONDITIONS.contains(name)) {
+                throw ErrorCode.INVALID_REQUEST.because(
+                        name + " is null, which is no condition. Give it a value, or leave it out."
+                                + (name.equals("if_match") ? " For a row that must not exist, use if_absent." : ""));
+            }
         }
         return new Fields(values);
     }
