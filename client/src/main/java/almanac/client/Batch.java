@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +92,7 @@ abstract sealed class Batch {
     abstract void answer(int index, Rows rows);
 
     /** One query, whose failure is its future's. */
-    static final class One extends Batch {
+    static final class One extends Batch implements Deadlines.Expiry {
         final CompletableFuture<Rows> result = new CompletableFuture<>();
 
         One(Query query, SeenVersions seen) {
@@ -105,36 +107,82 @@ abstract sealed class Batch {
                 result.complete(rows);
             }
         }
+
+        @Override
+        public void expire(Problem why) {
+            answer(0, Rows.failed(queries[0], why));
+        }
     }
 
     /** At least one query, each of which fails alone. */
-    static final class Many extends Batch {
+    static final class Many extends Batch implements Deadlines.Expiry {
         final CompletableFuture<List<Rows>> result = new CompletableFuture<>();
 
         private final Rows[] answers;
         private final @Nullable ObjIntConsumer<Rows> each;
+
+        /** Held while {@link #each} is called, which a thread that ends the call at its deadline does too. */
+        private final @Nullable ReentrantLock calling;
+
         private int unanswered;
 
         Many(Query[] queries, SeenVersions seen, Routes routes, @Nullable ObjIntConsumer<Rows> each) {
             super(queries, seen, routes);
             this.answers = new Rows[queries.length];
             this.each = each;
+            this.calling = each == null ? null : new ReentrantLock();
             this.unanswered = queries.length;
         }
 
         @Override
         void answer(int index, Rows rows) {
-            answers[index] = rows;
-            if (each != null) {
+            if (calling == null) {
+                answers[index] = rows;
+            } else {
+                calling.lock();
                 try {
-                    each.accept(rows, index);
+                    handOver(index, rows);
+                } finally {
+                    calling.unlock();
+                }
+            }
+            if (--unanswered == 0) {
+                complete(answers);
+            }
+        }
+
+        @Override
+        public void expire(Problem why) {
+            if (calling == null) {
+                // The lane may still be filling its own. Rows are immutable, so those that are seen here are whole.
+                Rows[] sofar = answers.clone();
+                Arrays.setAll(sofar, index -> sofar[index] != null ? sofar[index] : Rows.failed(queries[index], why));
+                complete(sofar);
+            } else if (calling.tryLock()) {
+                try {
+                    for (int index = 0; index < answers.length; index++) {
+                        handOver(index, Rows.failed(queries[index], why));
+                    }
+                } finally {
+                    calling.unlock();
+                }
+                complete(answers);
+            }
+        }
+
+        private void handOver(int index, Rows rows) {
+            if (answers[index] == null) {
+                answers[index] = rows;
+                try {
+                    Objects.requireNonNull(each).accept(rows, index);
                 } catch (RuntimeException | Error callersOwn) {
                     result.completeExceptionally(callersOwn);
                 }
             }
-            if (--unanswered == 0) {
-                result.complete(Collections.unmodifiableList(Arrays.asList(answers)));
-            }
+        }
+
+        private void complete(Rows[] all) {
+            result.complete(Collections.unmodifiableList(Arrays.asList(all)));
         }
     }
 

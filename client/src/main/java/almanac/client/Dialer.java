@@ -3,12 +3,11 @@ package almanac.client;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.security.NoSuchAlgorithmException;
@@ -25,11 +24,10 @@ final class Dialer {
     private Dialer() {}
 
     /** @param tls null for the JVM's own, which only a target with TLS needs */
-    static ChannelFuture connect(
-            Routes.Target target, EventLoop loop, @Nullable SSLContext tls, ChannelHandler handler) {
+    static ChannelFuture connect(Routes.Target target, Loop loop, @Nullable SSLContext tls, ChannelHandler handler) {
         return new Bootstrap()
                 .group(loop)
-                .channel(NioSocketChannel.class)
+                .channelFactory((ChannelFactory<Channel>) loop::newChannel)
                 .disableResolver()
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(

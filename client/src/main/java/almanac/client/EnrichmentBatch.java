@@ -37,6 +37,12 @@ final class EnrichmentBatch<E> {
     private final CompletableFuture<List<Enriched<E>>> result = new CompletableFuture<>();
     private final EnrichmentPlan.Field<E> tenantOf;
 
+    private volatile long askedAtNanos;
+
+    // These two belong to the deadlines' thread.
+    private long watchedAskAtNanos;
+    private long idleTicks;
+
     EnrichmentBatch(Lookups lookups, EnrichmentPlan<E> plan, PlanTables tables, List<? extends E> given) {
         this.lookups = lookups;
         this.steps = plan.steps;
@@ -58,7 +64,21 @@ final class EnrichmentBatch<E> {
         } catch (RuntimeException e) {
             result.completeExceptionally(e);
         }
+        if (!result.isDone()) {
+            lookups.deadlines.watchWhole(result, this::failIfStuck);
+        }
         return result;
+    }
+
+    /** It may take any number of lookups, but each of those ends in its time. */
+    private void failIfStuck(Problem why) {
+        long atNanos = askedAtNanos;
+        if (atNanos != watchedAskAtNanos) {
+            watchedAskAtNanos = atNanos;
+            idleTicks = 0;
+        } else if (++idleTicks > lookups.deadlines.wholeTicks()) {
+            result.completeExceptionally(new UnavailableException(why, /* traced= */ false));
+        }
     }
 
     private void findTables() {
@@ -171,6 +191,7 @@ final class EnrichmentBatch<E> {
 
     /** A client with local tables takes 35 ms of silence for an outage, so what fails in the first moments of one is asked again. */
     private CompletableFuture<Void> ask(List<Group> groups, long startNanos) {
+        askedAtNanos = System.nanoTime();
         List<Query> queries = new ArrayList<>(groups.size());
         for (Group group : groups) {
             List<String> keys = new ArrayList<>(group.slots().size());

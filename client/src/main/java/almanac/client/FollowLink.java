@@ -33,6 +33,7 @@ final class FollowLink extends ChannelInboundHandlerAdapter {
     long loadedAtMillis = LocalClock.NEVER;
 
     private final FollowLinks links;
+    private final Loop loop;
     private final String token;
     private final Map<String, Followed> followed = new LinkedHashMap<>();
 
@@ -52,15 +53,16 @@ final class FollowLink extends ChannelInboundHandlerAdapter {
     /** Added to a time of the node's, it gives one of this process that is no later. */
     private long clockOffsetMillis = LocalClock.NEVER;
 
-    FollowLink(FollowLinks links, Routes.Target target, String token) {
+    FollowLink(FollowLinks links, Loop loop, Routes.Target target, String token) {
         this.links = links;
+        this.loop = loop;
         this.target = target;
         this.token = token;
     }
 
     void open(Channel connecting) {
         channel = connecting;
-        connecting.closeFuture().addListener(unused -> close());
+        connecting.closeFuture().addListener(unused -> loop.guard(this::close));
     }
 
     /** Whether the node has taken the token, and said which cluster it is of. */
@@ -142,9 +144,10 @@ final class FollowLink extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        loop.breakIfError(failure);
         System.getLogger(FollowLink.class.getName())
                 .log(System.Logger.Level.DEBUG, "Following tables at " + target.node() + " failed", failure);
-        close();
+        loop.guard(this::close);
     }
 
     private void takeNext(RespCursor cursor) {

@@ -1,6 +1,5 @@
 package almanac.client;
 
-import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -28,7 +27,7 @@ final class FollowLinks {
     private final LocalTables owner;
     private final Routes routes;
     private final Transport transport;
-    private final EventLoop loop;
+    private final Loop loop;
     private final Map<Routes.Target, FollowLink> open = new HashMap<>();
     private final Map<Routes.Target, Pause> paused = new HashMap<>();
     private final Set<Followed> waiting = new LinkedHashSet<>();
@@ -37,7 +36,7 @@ final class FollowLinks {
     /** Whether anything has happened for which those that wait should be looked at before the next tick. */
     private boolean hasNews;
 
-    FollowLinks(LocalTables owner, Routes routes, Transport transport, EventLoop loop) {
+    FollowLinks(LocalTables owner, Routes routes, Transport transport, Loop loop) {
         this.owner = owner;
         this.routes = routes;
         this.transport = transport;
@@ -190,13 +189,13 @@ final class FollowLinks {
     private @Nullable FollowLink dial(Routes.Target target, long nowMillis) {
         Pause pause = paused.get(target);
         if (!open.containsKey(target) && (pause == null || pause.untilMillis() <= nowMillis)) {
-            FollowLink link = new FollowLink(this, target, transport.token());
+            FollowLink link = new FollowLink(this, loop, target, transport.token());
             open.put(target, link);
             var connecting = Dialer.connect(target, loop, transport.options().tls(), link);
             link.open(connecting.channel());
             connecting.addListener(done -> {
                 if (!done.isSuccess()) {
-                    link.close();
+                    loop.guard(link::close);
                 }
             });
         }

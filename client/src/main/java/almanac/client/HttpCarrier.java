@@ -1,6 +1,5 @@
 package almanac.client;
 
-import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,7 +25,7 @@ final class HttpCarrier implements Carrier {
     private static final int BATCH_BYTES = 128 << 10;
 
     private final Lane lane;
-    private final EventLoop loop;
+    private final Loop loop;
     private final Transport transport;
     private final LookupOptions options;
     private final Rests rests;
@@ -57,7 +56,7 @@ final class HttpCarrier implements Carrier {
         }
     }
 
-    HttpCarrier(Lane lane, EventLoop loop, Transport transport, LookupOptions options) {
+    HttpCarrier(Lane lane, Loop loop, Transport transport, LookupOptions options) {
         this.lane = lane;
         this.loop = loop;
         this.transport = transport;
@@ -119,10 +118,10 @@ final class HttpCarrier implements Carrier {
         Future<?> lost =
                 loop.schedule(() -> reply.cancel(true), options.deadline().toNanos(), TimeUnit.NANOSECONDS);
         reply.whenCompleteAsync(
-                (response, failure) -> {
+                (response, failure) -> loop.guard(() -> {
                     lost.cancel(false);
                     ended.accept(response);
-                },
+                }),
                 loop);
         return reply;
     }

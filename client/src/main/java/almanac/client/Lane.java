@@ -1,6 +1,5 @@
 package almanac.client;
 
-import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -24,13 +23,14 @@ final class Lane {
 
     private static final long UNWELL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-    private static final Problem CLOSED = Problem.noReply("These lookups have been closed.");
+    static final Problem CLOSED = Problem.noReply("These lookups have been closed.");
     private static final Problem OUTAGE =
             Problem.of(0, "unavailable", "No node answers. Check that the cluster is up.");
     private static final Problem SLOW_TENANT = Problem.of(
             0, "too_many_requests", "The copies have yet to answer this tenant's earlier lookups. Slow down.");
 
-    private final EventLoop loop;
+    final Loop loop;
+
     private final LookupOptions options;
     private final Routes routes;
     private final SeenVersions seen;
@@ -53,7 +53,7 @@ final class Lane {
     private boolean ticking;
     private boolean closed;
 
-    Lane(EventLoop loop, Transport transport, LookupOptions options, Routes routes, Shares shares) {
+    Lane(Loop loop, Transport transport, LookupOptions options, Routes routes, Shares shares) {
         this.loop = loop;
         this.options = options;
         this.routes = routes;
@@ -77,33 +77,35 @@ final class Lane {
      */
     CompletableFuture<Void> connect(List<Routes.Target> targets) {
         CompletableFuture<Void> settled = new CompletableFuture<>();
-        var unused = CompletableFuture.runAsync(() -> targets.forEach(links::to), loop)
-                .thenComposeAsync(
-                        opened -> {
-                            loop.schedule(
-                                    () -> settled.complete(null),
-                                    options.deadline().toNanos() / 2,
-                                    TimeUnit.NANOSECONDS);
-                            return CompletableFuture.allOf(links.all().stream()
-                                    .map(link -> link.ready.thenRun(() -> settled.complete(null)))
-                                    .toArray(CompletableFuture<?>[]::new));
-                        },
-                        loop)
-                .whenComplete((all, failure) -> settled.complete(null));
+        loop.execute(() -> {
+            targets.forEach(links::to);
+            loop.schedule(() -> settled.complete(null), options.deadline().toNanos() / 2, TimeUnit.NANOSECONDS);
+            var unused = CompletableFuture.allOf(links.all().stream()
+                            .map(link -> link.ready.thenRun(() -> settled.complete(null)))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .whenComplete((all, failure) -> settled.complete(null));
+        });
         return settled;
     }
 
     /** May be called from any thread. The lane's thread is woken once for all that arrive before it looks. */
     void submit(Batch batch) {
-        Arrivals.Added added = arrivals.add(batch);
-        if (added == Arrivals.Added.REFUSED) {
-            refuse(batch, full);
-        } else if (added == Arrivals.Added.FIRST) {
-            try {
+        try {
+            Arrivals.Added added = arrivals.add(batch);
+            if (added == Arrivals.Added.REFUSED) {
+                refuse(batch, full);
+            } else if (added == Arrivals.Added.FIRST) {
                 loop.execute(takeArrivals);
-            } catch (RejectedExecutionException shutDown) {
+            }
+        } catch (RejectedExecutionException shutDown) {
+            // If it is broken, its lookups end by their deadlines' thread, which says why.
+            if (!loop.isBroken()) {
                 arrivals.takeAll(each -> refuse(each, CLOSED));
             }
+        } catch (Error error) {
+            // Nothing might ever wake the thread for later arrivals.
+            loop.breakFor(error);
+            throw error;
         }
     }
 
@@ -524,5 +526,6 @@ final class Lane {
             failAll(CLOSED);
             links.all().forEach(link -> link.close("is no longer needed"));
         });
+        loop.stop();
     }
 }

@@ -7,7 +7,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +76,7 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
     Link(
             Lane lane,
             Routes.Target target,
-            EventLoop loop,
+            Loop loop,
             Transport transport,
             LookupOptions options,
             @Nullable Link former) {
@@ -93,13 +92,13 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
                 Dialer.connect(target, loop, transport.options().tls(), this);
         channel = connected.channel();
         commands = new Commands(channel);
-        connected.addListener(attempt -> {
+        connected.addListener(attempt -> loop.guard(() -> {
             if (attempt.isSuccess()) {
                 greet(transport.token());
             } else {
                 close("can't be reached: " + attempt.cause().getMessage());
             }
-        });
+        }));
         loop.schedule(
                 () -> {
                     if (state == State.GREETING) {
@@ -499,7 +498,8 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        close("failed: " + cause.getMessage());
+        lane.loop.breakIfError(cause);
+        lane.loop.guard(() -> close("failed: " + cause.getMessage()));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package almanac.client;
 
-import io.netty.channel.EventLoop;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 /** One lane's connections, and the choice among them for a lookup. A link is opened when a lookup first looks for it. Not thread-safe. */
 final class Links {
     private final Lane lane;
-    private final EventLoop loop;
+    private final Loop loop;
     private final Transport transport;
     private final LookupOptions options;
     private final Routes routes;
     private final IdentityHashMap<Routes.Target, Link> byTarget = new IdentityHashMap<>();
 
-    Links(Lane lane, EventLoop loop, Transport transport, LookupOptions options, Routes routes) {
+    Links(Lane lane, Loop loop, Transport transport, LookupOptions options, Routes routes) {
         this.lane = lane;
         this.loop = loop;
         this.transport = transport;

@@ -1,6 +1,5 @@
 package almanac.client;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,10 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +41,11 @@ final class LocalFolder {
     private final LocalTables owner;
     private final @Nullable Path folder;
     private final String token;
-    private final ExecutorService thread =
-            Executors.newSingleThreadExecutor(new DefaultThreadFactory("almanac-folder", true));
+    private final Thread thread = Rounds.every(SAVE_MILLIS, "almanac-folder", this::runTasks);
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Queue<TableName> toDelete = new ConcurrentLinkedQueue<>();
-    private CompletableFuture<Void> saved = CompletableFuture.completedFuture(null);
+    private volatile boolean isSaving;
+    private volatile boolean isClosed;
     private long saveAtMillis = LocalClock.now();
 
     // The rest belongs to the folder's thread.
@@ -78,10 +76,16 @@ final class LocalFolder {
         });
     }
 
+    void start() {
+        if (folder != null) {
+            thread.start();
+        }
+    }
+
     void delete(TableName table) {
         if (folder != null) {
             toDelete.add(table);
-            thread.execute(() -> attempt(this::deleteErased));
+            onOwnThread(this::deleteErased);
         }
     }
 
@@ -90,7 +94,7 @@ final class LocalFolder {
     }
 
     void tick(long nowMillis) {
-        if (nowMillis >= saveAtMillis && saved.isDone()) {
+        if (nowMillis >= saveAtMillis && !isSaving) {
             saveAtMillis = nowMillis + SAVE_MILLIS;
             save();
         }
@@ -99,8 +103,39 @@ final class LocalFolder {
     /** Waits for the disk. */
     void saveAndClose() {
         save();
-        CompletableFuture.runAsync(() -> attempt(this::unlock), thread).join();
-        thread.shutdown();
+        onOwnThread(this::unlock);
+        isClosed = true;
+        LockSupport.unpark(thread);
+        Waits.uninterrupted(() -> {
+            thread.join();
+            return null;
+        });
+    }
+
+    /** Empties and frees the folder of broken tables. Returns false while its thread is at work. Any thread. */
+    boolean discard() {
+        LockSupport.unpark(thread);
+        if (thread.isAlive()) {
+            return false;
+        }
+        owner.identity = null;
+        attempt(() -> keepOnly(Set.of()));
+        attempt(this::unlock);
+        return true;
+    }
+
+    private void onOwnThread(Work work) {
+        tasks.add(() -> attempt(work));
+        LockSupport.unpark(thread);
+    }
+
+    /** Any failure but the disk's breaks the local tables, and then no more is done. */
+    private boolean runTasks() {
+        boolean isLast = isClosed;
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            owner.loop.guard(task);
+        }
+        return !isLast && !owner.loop.isBroken();
     }
 
     private Set<Path> restore(FolderFiles files, FolderFiles.@Nullable Index index) {
@@ -167,7 +202,11 @@ final class LocalFolder {
         FolderFiles.Index index =
                 new FolderFiles.Index(identity, owner.tokenExpiresAtMillis + toWall, new ArrayList<>(), tenants);
         Queue<Saving> left = new ArrayDeque<>(tables);
-        saved = CompletableFuture.runAsync(() -> attempt(() -> write(index, left)), thread);
+        isSaving = true;
+        onOwnThread(() -> {
+            attempt(() -> write(index, left));
+            isSaving = false;
+        });
     }
 
     /** Lets go of each image once it is written. */

@@ -32,7 +32,7 @@ final class LocalLookups {
         IS_SPARED
     }
 
-    final LocalTables tables;
+    final LocalKeeper keeper;
 
     private final Lookups network;
     private final SeenVersions seen;
@@ -41,10 +41,10 @@ final class LocalLookups {
     private final LongAdder remoteKeys = new LongAdder();
     private final LongAdder fallbackKeys = new LongAdder();
 
-    LocalLookups(Lookups network, SeenVersions seen, LocalTables tables) {
+    LocalLookups(Lookups network, SeenVersions seen, LocalKeeper keeper) {
         this.network = network;
         this.seen = seen;
-        this.tables = tables;
+        this.keeper = keeper;
     }
 
     CompletableFuture<Rows> get(Query query) {
@@ -53,6 +53,7 @@ final class LocalLookups {
         if (here != null) {
             complete(result, here);
         } else {
+            network.deadlines.watchWhole(result);
             var unused = answerRest(new Query[] {query}, List.of(0), (rows, index) -> complete(result, rows));
         }
         return result;
@@ -87,6 +88,7 @@ final class LocalLookups {
             }
         };
         CompletableFuture<List<Rows>> result = new CompletableFuture<>();
+        network.deadlines.watchWhole(result);
         answerRest(queries, left, answered).whenComplete((unused, failure) -> settle(result, all, failure));
         return result;
     }
@@ -97,7 +99,7 @@ final class LocalLookups {
      */
     boolean answerAtOnce(@Nullable KnownTable[] known, Answers answers, int from, int to) {
         long nowMillis = LocalClock.now();
-        if (nowMillis > tables.tokenExpiresAtMillis || !tables.ownsKnownTables) {
+        if (nowMillis > keeper.tables().tokenExpiresAtMillis || !keeper.tables().ownsKnownTables) {
             return false;
         }
         @Nullable LocalImage[] images = new LocalImage[to];
@@ -165,7 +167,7 @@ final class LocalLookups {
         Set<TableName> names = new HashSet<>();
         int stale = 0;
         long lagMillis = 0;
-        for (LocalTable table : tables.byName.values()) {
+        for (LocalTable table : keeper.tables().byName.values()) {
             LocalImage image = table.image;
             long asOfMillis = table.currentAsOfMillis;
             if (image != null && asOfMillis != LocalClock.NEVER) {
@@ -176,7 +178,7 @@ final class LocalLookups {
         }
         return new LocalStats(
                 Collections.unmodifiableSet(names),
-                tables.room.usedBytes(),
+                keeper.tables().room.usedBytes(),
                 stale,
                 Duration.ofMillis(lagMillis),
                 localKeys.sum(),
@@ -189,7 +191,7 @@ final class LocalLookups {
     private @Nullable Rows[] answerHere(Query[] queries, Network expected) {
         @Nullable Rows[] answers = new Rows[queries.length];
         long nowMillis = LocalClock.now();
-        if (nowMillis > tables.tokenExpiresAtMillis) {
+        if (nowMillis > keeper.tables().tokenExpiresAtMillis) {
             return answers;
         }
         @Nullable KnownTable[] known = seen.findAll(queries);
@@ -223,10 +225,10 @@ final class LocalLookups {
         @Nullable LocalImage[] images = new LocalImage[queries.length];
         for (int index = 0; index < queries.length; index++) {
             KnownTable table = known[index];
-            if (tables.ownsKnownTables) {
+            if (keeper.tables().ownsKnownTables) {
                 images[index] = table == null ? null : table.local;
             } else {
-                LocalTable own = tables.byName.get(queries[index].table());
+                LocalTable own = keeper.tables().byName.get(queries[index].table());
                 images[index] = own == null ? null : own.image;
             }
         }
@@ -254,7 +256,7 @@ final class LocalLookups {
     private boolean mayAnswer(LocalImage image, Query query, long nowMillis, Network expected) {
         return nowMillis <= image.freshUntilMillis
                 || (nowMillis <= image.usableUntilMillis
-                        && mayAnswerStale(tables.byName.get(query.table()), query, expected));
+                        && mayAnswerStale(keeper.tables().byName.get(query.table()), query, expected));
     }
 
     /** Null unless the tenant's list shows that there is no such table. */
@@ -262,7 +264,7 @@ final class LocalLookups {
         if (query.minVersion() != 0 || (known != null && known.seen() > 0)) {
             return null;
         }
-        LocalTenant tenant = tables.tenants.get(query.table().tenant());
+        LocalTenant tenant = keeper.tables().tenants.get(query.table().tenant());
         boolean isFresh = tenant != null && tenant.isFresh(nowMillis);
         LocalTenant.Listing listing = tenant == null || !tenant.isWanted ? null : tenant.listing;
         if (tenant == null
@@ -311,7 +313,8 @@ final class LocalLookups {
         List<Integer> remote = new ArrayList<>();
         for (int index : left) {
             Query query = queries[index];
-            LocalTable table = tables.countRemote(query.table(), query.keys().size());
+            LocalTable table =
+                    keeper.tables().countRemote(query.table(), query.keys().size());
             LocalImage image = table == null ? null : table.image;
             CompletableFuture<Void> catchingUp = table == null || query.minVersion() > 0 ? null : table.catchingUp;
             if (catchingUp == null) {
@@ -346,7 +349,7 @@ final class LocalLookups {
         remoteKeys.add(keys);
         return network.sendAll(some, (rows, index) -> {
             if (rows.isNoTable() && !rows.stale()) {
-                tables.noteMissing(some.get(index).table());
+                keeper.tables().noteMissing(some.get(index).table());
             }
             Rows instead = hasFailed(rows) ? answerHere(new Query[] {some.get(index)}, Network.HAS_FAILED)[0] : null;
             answered.accept(Objects.requireNonNullElse(instead, rows), places.get(index));

@@ -1,9 +1,5 @@
 package almanac.client;
 
-import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,7 +41,7 @@ final class LocalTables {
     private static final double FORGOTTEN_SCORE = 0.1;
     private static final int MOST_SHAPES = 10_000;
 
-    final EventLoop loop;
+    final Loop loop;
     final long leaseMillis;
     final LocalRoom room;
     final LocalFolder folder;
@@ -77,21 +73,23 @@ final class LocalTables {
     private long currentAtMillis = LocalClock.now();
     private boolean isClosed;
 
-    /** Returns once the folder has been read. Any thread. */
-    LocalTables(Transport transport, Routes routes, LookupOptions options) {
+    /** Any thread. */
+    LocalTables(Transport transport, Routes routes, LookupOptions options, boolean ownsKnownTables) {
         this.seen = transport.seen();
         this.routes = routes;
         this.leaseMillis = options.localLeaseMillis();
-        this.ownsKnownTables = seen.claimForLocalTables();
-        this.loop = new MultiThreadIoEventLoopGroup(
-                        1, new DefaultThreadFactory("almanac-local", true), NioIoHandler.newFactory())
-                .next();
+        this.ownsKnownTables = ownsKnownTables;
+        this.loop = new Loop("almanac-local");
         this.room = new LocalRoom(options.localBytes(), this::isPreferred, this::release);
         this.links = new FollowLinks(this, routes, transport, loop);
         this.folder = new LocalFolder(this, options.localFolder(), transport.token());
-        folder.restore();
+    }
+
+    /** Any thread. */
+    void start() {
         needsReview = true;
-        loop.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        folder.start();
+        loop.execute(this::tick);
     }
 
     /**
@@ -100,20 +98,44 @@ final class LocalTables {
      */
     void awaitIdentity(long nanos) throws InterruptedException {
         if (room.usedBytes() > 0) {
-            var unusedTick = loop.submit(this::tick).await();
+            var unusedStep = runAndWait(this::step);
             var unused = heardOfIdentity.await(nanos, TimeUnit.NANOSECONDS);
         }
     }
 
     /** See {@link Lookups#keepLocal}. Any thread. */
-    CompletableFuture<Void> keep(String name) {
-        CompletableFuture<Void> kept = new CompletableFuture<>();
+    void keep(String name, CompletableFuture<Void> kept) {
+        later(() -> keepNow(name, kept));
+    }
+
+    /** Nothing is run once these are closed or broken. Any thread. */
+    private void later(Runnable work) {
         try {
-            loop.execute(() -> keep(name, kept));
-        } catch (RejectedExecutionException closed) {
-            kept.completeExceptionally(new RefusedException(Problem.closed()));
+            loop.execute(() -> {
+                if (!isClosed) {
+                    work.run();
+                }
+            });
+        } catch (RejectedExecutionException ended) {
+            // The keeper sees to what is left.
         }
-        return kept;
+    }
+
+    /** Returns false if these broke first. Any thread. */
+    private boolean runAndWait(Runnable work) {
+        if (loop.inEventLoop()) {
+            loop.guard(work);
+            return !loop.isBroken();
+        }
+        CountDownLatch done = new CountDownLatch(1);
+        later(() -> {
+            work.run();
+            done.countDown();
+        });
+        while (done.getCount() > 0 && !loop.isBroken()) {
+            Waits.uninterrupted(() -> done.await(TICK_MILLIS, TimeUnit.MILLISECONDS));
+        }
+        return !loop.isBroken();
     }
 
     /**
@@ -152,41 +174,46 @@ final class LocalTables {
         if (table != null && image != null) {
             image.freshUntilMillis = LocalClock.NEVER;
             image.usableUntilMillis = LocalClock.NEVER;
-            loop.execute(() -> {
-                if (!isClosed && image.equals(table.image)) {
+            later(() -> {
+                if (image.equals(table.image)) {
                     release(table);
                 }
             });
         }
     }
 
-    /** Returns once the folder has the last versions, and is free for another process. Any thread. */
-    void close() {
-        Runnable closing = () -> {
+    /** Returns true once the folder has the last versions and is free, or false if these are broken. Any thread. */
+    boolean tryClose() {
+        boolean isDone = runAndWait(() -> {
             isClosed = true;
             links.closeAll();
-            requesting.forEach(tenant -> tenant.fail(new RefusedException(Problem.closed())));
             folder.saveAndClose();
-            for (LocalTable table : byName.values()) {
-                CompletableFuture<Void> waited = table.catchingUp;
-                table.catchingUp = null;
-                table.image = null;
-                show(table.table, null);
-                if (waited != null) {
-                    waited.complete(null);
-                }
-            }
-            tenants.clear();
-            if (ownsKnownTables) {
-                seen.releaseFromLocalTables();
-            }
-        };
-        if (loop.inEventLoop()) {
-            closing.run();
-        } else {
-            loop.submit(closing).awaitUninterruptibly();
+            letGo();
+        });
+        loop.stop();
+        return isDone;
+    }
+
+    /** Erases broken ones from the process and the folder. Returns false while a thread of theirs is at work. It may be repeated. Any thread. */
+    boolean discard() {
+        if (!loop.discard()) {
+            return false;
         }
-        loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        letGo();
+        return folder.discard();
+    }
+
+    private void letGo() {
+        for (LocalTable table : byName.values()) {
+            CompletableFuture<Void> waited = table.catchingUp;
+            table.catchingUp = null;
+            table.image = null;
+            show(table.table, null);
+            if (waited != null) {
+                waited.complete(null);
+            }
+        }
+        tenants.clear();
     }
 
     LocalTable tableOf(TableName name) {
@@ -291,11 +318,7 @@ final class LocalTables {
         }
     }
 
-    private void keep(String name, CompletableFuture<Void> kept) {
-        if (isClosed) {
-            kept.completeExceptionally(new RefusedException(Problem.closed()));
-            return;
-        }
+    private void keepNow(String name, CompletableFuture<Void> kept) {
         LocalTenant tenant = tenantOf(name);
         tenant.isWanted = true;
         tenant.isKept = true;
@@ -367,17 +390,14 @@ final class LocalTables {
     }
 
     private void tick() {
-        try {
-            if (!isClosed) {
-                step(LocalClock.now());
-            }
-        } catch (RuntimeException e) {
-            System.getLogger(LocalTables.class.getName())
-                    .log(System.Logger.Level.WARNING, "Local tables met a failure, and go on", e);
+        if (!isClosed) {
+            step();
+            loop.schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
-    private void step(long nowMillis) {
+    private void step() {
+        long nowMillis = LocalClock.now();
         Problem refusal = routes.takeRefusal();
         if (refusal != null) {
             noteRefusal(refusal);

@@ -1,22 +1,13 @@
 package almanac.client;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutor;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,46 +15,60 @@ import org.jspecify.annotations.Nullable;
  * behind. Like the {@link Almanac} that it came from, it reads that client's writes, and a lookup never sees an older
  * version than one that ended before it began. Share one between all threads.
  *
+ * <p>If an error such as {@link OutOfMemoryError} strikes one of its threads, the lookups under way fail, and it starts anew by itself.
+ *
  * <p>Futures complete on a network thread, unless a local table answers at once. Don't block in their callbacks.
  */
 public final class Lookups implements AutoCloseable {
+    /** While an error lasts, what it has broken is replaced only once in so many ticks. */
+    private static final long TICKS_BETWEEN_RENEWALS = 1000 / Deadlines.TICK_MILLIS;
+
+    final Deadlines deadlines;
+
     private final Almanac almanac;
+    private final Transport transport;
+    private final LookupOptions options;
     private final SeenVersions seen;
     private final Routes routes;
-    private final long deadlineNanos;
-    private final EventLoopGroup threads;
-    private final List<Lane> lanes = new ArrayList<>();
     private final AtomicBoolean closed = new AtomicBoolean();
+    private final Object renewing = new Object();
+
+    /** Keeps the deadlines, and replaces the other threads if they are broken. It ends after the last call. */
+    private final Thread watchdog = Rounds.every(Deadlines.TICK_MILLIS, "almanac-watchdog", this::watch);
 
     /** Null if it keeps no tables in the process. */
     private final @Nullable LocalLookups local;
 
+    private volatile Lanes lanes;
+    private long ticksSinceRenewal = TICKS_BETWEEN_RENEWALS;
+
     Lookups(Almanac almanac, Transport transport, LookupOptions options) {
         this.almanac = almanac;
+        this.transport = transport;
+        this.options = options;
         this.seen = transport.seen();
-        this.deadlineNanos = options.deadline().toNanos();
+        this.deadlines = new Deadlines(options);
         this.routes = new Routes(almanac, seen, options.zone());
-        this.threads = new MultiThreadIoEventLoopGroup(
-                options.threads(), new DefaultThreadFactory("almanac-lookups", true), NioIoHandler.newFactory());
-        List<AtomicInteger> pendingKeys =
-                Stream.generate(AtomicInteger::new).limit(options.threads()).toList();
-        for (int i = 0; i < options.threads(); i++) {
-            lanes.add(new Lane(threads.next(), transport, options, routes, new Shares(options, pendingKeys, i)));
-        }
+        this.lanes = new Lanes(transport, options, routes);
         if (options.localBytes() > 0) {
             failFastInOutages();
-            this.local = new LocalLookups(this, seen, new LocalTables(transport, routes, options));
+            this.local = new LocalLookups(this, seen, new LocalKeeper(transport, routes, options));
         } else {
             this.local = null;
         }
         routes.awaitFirst(options.deadline().toNanos() / 2);
-        CompletableFuture<?>[] connected =
-                lanes.stream().map(lane -> lane.connect(routes.someNearest())).toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<Void> connected = lanes.connect(routes);
+        deadlines.watchWhole(connected);
+        watchdog.start();
         try {
-            awaitEnd(CompletableFuture.allOf(connected));
+            awaitEnd(connected);
             if (local != null) {
-                local.tables.awaitIdentity(
-                        routes.someNearest().isEmpty() ? 0 : options.deadline().toNanos() / 2);
+                local.keeper
+                        .tables()
+                        .awaitIdentity(
+                                routes.someNearest().isEmpty()
+                                        ? 0
+                                        : options.deadline().toNanos() / 2);
             }
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
@@ -102,7 +107,7 @@ public final class Lookups implements AutoCloseable {
             return CompletableFuture.completedFuture(List.of());
         }
         Batch.Many batch = new Batch.Many(queries.toArray(new Query[0]), seen, routes, each);
-        submit(batch);
+        submit(batch, batch.result);
         return batch.result;
     }
 
@@ -120,7 +125,7 @@ public final class Lookups implements AutoCloseable {
         if (tenant.isEmpty() || tenant.contains("/") || tenant.contains(" ")) {
             throw new IllegalArgumentException("'" + tenant + "' is not a tenant's name.");
         }
-        return local == null ? CompletableFuture.completedFuture(null) : local.tables.keep(tenant);
+        return local == null ? CompletableFuture.completedFuture(null) : local.keeper.keep(tenant);
     }
 
     /** Goes over all local tables, so ask for it about as often as metrics are read. */
@@ -150,60 +155,55 @@ public final class Lookups implements AutoCloseable {
      * and hold up its tables' catching up.
      */
     boolean isOutOrRecovering() {
-        for (Lane lane : lanes) {
-            if (lane.isOutOrRecovering()) {
-                return true;
-            }
-        }
-        return false;
+        return lanes.anyMatch(Lane::isOutOrRecovering);
     }
 
     /** See {@link LocalTables#list}. */
     void followListOf(String tenant, boolean lacksTable) {
         if (local != null) {
-            local.tables.list(tenant, lacksTable);
+            local.keeper.tables().list(tenant, lacksTable);
         }
     }
 
     /** Whether a lookup that began then and has failed fast should be asked again, since neither it nor the outage is past the deadline. */
     boolean isWorthWaiting(long startNanos) {
-        long outageNanos = lanes.stream().mapToLong(Lane::outageNanos).max().orElse(0);
-        return local != null && Math.max(outageNanos, System.nanoTime() - startNanos) < deadlineNanos;
+        return local != null
+                && Math.max(lanes.outageNanos(), System.nanoTime() - startNanos)
+                        < options.deadline().toNanos();
     }
 
     /** As {@link #getAsync}, always over the network. */
     CompletableFuture<Rows> send(Query query) {
         Batch.One batch = new Batch.One(query, seen);
-        submit(batch);
+        submit(batch, batch.result);
         return batch.result;
     }
 
-    private void submit(Batch batch) {
-        lanes.get(lanes.size() == 1 ? 0 : ThreadLocalRandom.current().nextInt(lanes.size()))
-                .submit(batch);
+    private <B extends Batch & Deadlines.Expiry> void submit(B batch, CompletableFuture<?> result) {
+        Lane lane = lanes.any();
+        deadlines.watch(result, lane.loop, batch);
+        if (closed.get()) {
+            // The watchdog may have ended.
+            batch.expire(Lane.CLOSED);
+        } else {
+            lane.submit(batch);
+        }
     }
 
     /** From now on, while no node answers at all, lookups fail within 50 ms with {@code unavailable}. */
     void failFastInOutages() {
-        lanes.forEach(Lane::failFastInOutages);
+        lanes.failFastInOutages();
     }
 
     /** Whether lookups are being failed for that. It ends by itself once a node answers. */
     boolean isInOutage() {
-        for (Lane lane : lanes) {
-            if (lane.isInOutage()) {
-                return true;
-            }
-        }
-        return false;
+        return lanes.anyMatch(Lane::isInOutage);
     }
 
     <T> T await(CompletableFuture<T> result) {
-        boolean isInCallback = local != null && local.tables.loop.inEventLoop();
-        for (EventExecutor thread : threads) {
-            isInCallback |= thread.inEventLoop();
-        }
-        if (isInCallback) {
+        if (Thread.currentThread().equals(watchdog)
+                || lanes.anyMatch(lane -> lane.loop.inEventLoop())
+                || (local != null && local.keeper.tables().loop.inEventLoop())) {
             throw new IllegalStateException("A lookup's callback can't wait for another lookup. Use getAsync.");
         }
         try {
@@ -227,9 +227,50 @@ public final class Lookups implements AutoCloseable {
         Semaphore ended = new Semaphore(0);
         future.whenComplete((result, failure) -> ended.release());
         Waits.of(() -> {
-            ended.acquire();
+            // An error in the thread that completes it may keep its callbacks from being run.
+            while (!future.isDone()) {
+                var unused = ended.tryAcquire(1, TimeUnit.SECONDS);
+            }
             return null;
         });
+    }
+
+    /** The watchdog's round. */
+    private boolean watch() {
+        // A caller's callback may have set the flag, which would end every later pause at once.
+        var unused = Thread.interrupted();
+        boolean wasClosed = closed.get();
+        boolean hasCalls = deadlines.tick();
+        if (++ticksSinceRenewal >= TICKS_BETWEEN_RENEWALS) {
+            renewLanes();
+            if (local != null && local.keeper.isBroken() && local.keeper.discardBroken()) {
+                ticksSinceRenewal = 0;
+                local.keeper.renew();
+            }
+        }
+        return hasCalls || !wasClosed;
+    }
+
+    private void renewLanes() {
+        Throwable failure = lanes.failure();
+        if (failure == null) {
+            return;
+        }
+        ticksSinceRenewal = 0;
+        synchronized (renewing) {
+            lanes.discard(failure);
+            if (closed.get()) {
+                return;
+            }
+            Lanes next = new Lanes(transport, options, routes);
+            if (local != null) {
+                next.failFastInOutages();
+            }
+            lanes = next;
+            var unused = next.connect(routes);
+        }
+        System.getLogger(Lookups.class.getName())
+                .log(System.Logger.Level.WARNING, "The lookups' threads met a failure, and start anew", failure);
     }
 
     /** Closes the connections. Lookups that are still unanswered fail. */
@@ -238,11 +279,12 @@ public final class Lookups implements AutoCloseable {
         if (closed.compareAndSet(false, true)) {
             almanac.forget(this);
             if (local != null) {
-                local.tables.close();
+                local.keeper.close();
             }
             routes.close();
-            lanes.forEach(Lane::close);
-            threads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+            synchronized (renewing) {
+                lanes.close();
+            }
         }
     }
 }

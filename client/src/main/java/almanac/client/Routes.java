@@ -1,6 +1,5 @@
 package almanac.client;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,8 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -50,7 +47,7 @@ final class Routes implements AutoCloseable {
     private final AtomicReference<@Nullable Problem> refusal = new AtomicReference<>();
     private final Set<TableName> doubts = ConcurrentHashMap.newKeySet();
 
-    private final ScheduledExecutorService thread;
+    private final Thread thread;
     /** Only tables that the cluster has listed or answered for, so those that don't exist take no memory. */
     private final Map<TableName, Route> routes = new ConcurrentHashMap<>();
 
@@ -62,6 +59,11 @@ final class Routes implements AutoCloseable {
     private volatile Set<String> nearNodes = Set.of();
     private long refreshedAtNanos = System.nanoTime() - REFRESH_NANOS;
     private long revision;
+
+    /** Whether an error has left some routes with the nodes as they were before. */
+    private boolean isHalfLearnt;
+
+    private volatile boolean isClosed;
 
     Routes(Almanac almanac, SeenVersions seen, @Nullable String zone) {
         this(almanac, seen, zone, InetSocketAddress::new);
@@ -76,8 +78,8 @@ final class Routes implements AutoCloseable {
         this.seen = seen;
         this.zone = zone;
         this.nameService = nameService;
-        thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("almanac-placement", true));
-        thread.scheduleWithFixedDelay(this::keepCurrent, 0, ROUND_MILLIS, TimeUnit.MILLISECONDS);
+        thread = Rounds.every(ROUND_MILLIS, "almanac-placement", this::keepCurrent);
+        thread.start();
     }
 
     /** Waits no longer than that for the first fetch to end. */
@@ -157,7 +159,7 @@ final class Routes implements AutoCloseable {
         return refusal.getAndSet(null);
     }
 
-    private void keepCurrent() {
+    private boolean keepCurrent() {
         long age = System.nanoTime() - refreshedAtNanos;
         try {
             if (addressesInDoubt.getAndSet(false)) {
@@ -178,6 +180,7 @@ final class Routes implements AutoCloseable {
         } finally {
             firstAnswer.countDown();
         }
+        return !isClosed;
     }
 
     private void refresh() {
@@ -236,7 +239,8 @@ final class Routes implements AutoCloseable {
                 }
             }
         }
-        if (!direct.equals(copies) || !near.equals(nearNodes)) {
+        if (isHalfLearnt || !direct.equals(copies) || !near.equals(nearNodes)) {
+            isHalfLearnt = true;
             copies = direct;
             nearNodes = near;
             shared = Stream.generate(nearFirst(List.of(), forwarding)::another)
@@ -244,6 +248,7 @@ final class Routes implements AutoCloseable {
                     .toList();
             Map<List<String>, Route> made = new HashMap<>();
             routes.forEach((table, route) -> place(table, route.holders, made));
+            isHalfLearnt = false;
         }
     }
 
@@ -285,6 +290,7 @@ final class Routes implements AutoCloseable {
 
     @Override
     public void close() {
-        thread.shutdownNow();
+        isClosed = true;
+        thread.interrupt();
     }
 }

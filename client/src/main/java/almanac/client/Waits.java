@@ -14,6 +14,22 @@ final class Waits {
 
     private Waits() {}
 
+    /** For a wait that must not be given up. The thread keeps its interruption for later. */
+    static void uninterrupted(Wait<?> wait) {
+        boolean wasInterrupted = false;
+        while (true) {
+            try {
+                wait.run();
+                break;
+            } catch (InterruptedException interrupted) {
+                wasInterrupted = true;
+            }
+        }
+        if (wasInterrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
     /**
      * The pool adds a worker meanwhile if it can, since the JDK tells of failed connections in the common pool. Replies need
      * no worker, so the wait also ends if it can't.

@@ -24,6 +24,8 @@ import almanac.client.Table;
 import almanac.client.TableName;
 import almanac.client.Token;
 import almanac.client.UploadOptions;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.internal.ThreadExecutorMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +38,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -314,6 +317,35 @@ class LocalTablesTest extends ApiContract {
         Files.delete(obstacle);
 
         Installation.await("the file has gone", () -> !Files.exists(file));
+    }
+
+    @Test
+    void localTablesStartAnewAfterTheirThreadHasEnded(@TempDir Path folder) throws Exception {
+        Lookups lookups = client(http.token()).openLookups(LOCAL.withLocalFolder(folder));
+        Thread caller = Thread.currentThread();
+        EventExecutor thread = null;
+        while (thread == null) {
+            thread = lookups.keepLocal(tenantName)
+                    .thenApply(_ -> Thread.currentThread().equals(caller) ? null : ThreadExecutorMap.currentExecutor())
+                    .get();
+        }
+        await(() -> holds(folder, "Apple"));
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        EventExecutor ending = thread;
+        thread.execute(() -> {
+            asked.join();
+            ending.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+            throw new OutOfMemoryError("for a test");
+        });
+        CompletableFuture<Void> kept = lookups.keepLocal(tenantName);
+        asked.complete(null);
+
+        prices.delete("a");
+        prices.purge();
+        writer.table(tenantName, "later").replace(Csv.of("k,v\n1,Quince\n"));
+
+        await(() -> !holds(folder, "Apple") && holds(folder, "Bean") && holds(folder, "Quince"));
+        kept.get();
     }
 
     private static Optional<Path> tableFileIn(Path folder) throws IOException {
