@@ -131,11 +131,30 @@ public final class Almanac implements AutoCloseable {
 
     /** Looks up keys in many tables with one HTTP request. Each query succeeds or fails alone. */
     public List<LookupReply> lookup(List<Query> queries) {
-        return lookup(
-                queries,
-                queries.stream()
-                        .map(query -> seen.floor(query.table(), query.minVersion()))
-                        .toList());
+        List<Boolean> wereDenied =
+                queries.stream().map(query -> seen.isDenied(query.table())).toList();
+        List<LookupReply> replies =
+                lookup(queries, queries.stream().map(this::floorOf).toList());
+        return IntStream.range(0, replies.size())
+                .mapToObj(i -> wereDenied.get(i) && replies.get(i).error().isEmpty()
+                        ? lookUpOnceConfirmed(queries.get(i))
+                        : replies.get(i))
+                .toList();
+    }
+
+    private SeenVersions.Floor floorOf(Query query) {
+        return seen.floor(query.table(), query.minVersion());
+    }
+
+    private LookupReply lookUpOnceConfirmed(Query query) {
+        try {
+            if (seen.isDenied(query.table())) {
+                transport.confirm(query.table());
+            }
+            return lookup(List.of(query), List.of(floorOf(query))).get(0);
+        } catch (AlmanacClientException failure) {
+            return new LookupReply(failure.problem().json());
+        }
     }
 
     private List<LookupReply> lookup(List<Query> queries, List<SeenVersions.Floor> floors) {
@@ -146,6 +165,9 @@ public final class Almanac implements AutoCloseable {
         List<LookupReply> replies = new ArrayList<>(Json.list(json.required("results"), LookupReply::new));
         for (int i = 0; i < replies.size(); i++) {
             Optional<Problem> error = replies.get(i).error();
+            if (error.isPresent()) {
+                seen.noteIfDenied(queries.get(i).table(), error.get());
+            }
             SeenVersions.Floor again = error.isPresent()
                     ? seen.refused(floors.get(i), error.get())
                     : seen.answered(floors.get(i), replies.get(i).version());

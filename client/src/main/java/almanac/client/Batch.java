@@ -81,7 +81,7 @@ abstract sealed class Batch {
             Route route = routes.of(queries[index].table());
             return route.targets.isEmpty() ? null : route.target(route.preferred(), 0);
         }
-        return table.slow ? null : table.preferred;
+        return table.slow || table.isDenied() ? null : table.preferred;
     }
 
     int firstTenant() {

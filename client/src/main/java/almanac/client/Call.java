@@ -97,6 +97,15 @@ final class Call {
         return "/v1/tenants/" + segment(tenant);
     }
 
+    static String tablePath(TableName name) {
+        return tenantPath(name.tenant()) + "/tables/" + segment(name.table());
+    }
+
+    /** Its reply has the table's present version, whichever node gives it. */
+    static Call describing(TableName name) {
+        return get(tablePath(name)).expecting("version");
+    }
+
     Call option(String name, @Nullable Object value) {
         if (value != null) {
             target.append(target.indexOf("?") < 0 ? '?' : '&')

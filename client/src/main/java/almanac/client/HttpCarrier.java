@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,8 @@ final class HttpCarrier implements Carrier {
     private final Map<Object, Backlog> queued = new LinkedHashMap<>();
     /** The batches that are neither answered nor late. */
     private final Set<Post> awaited = new HashSet<>();
+
+    private final Set<KnownTable> confirming = new HashSet<>();
 
     private boolean hasAnswered;
     private long triedOutAtNanos = System.nanoTime() - TRIAL_GAP_NANOS;
@@ -99,6 +102,22 @@ final class HttpCarrier implements Carrier {
         });
     }
 
+    /** Asks for the present version of a table that {@linkplain KnownTable#isDenied was said to be dropped}, unless that is being done. */
+    void confirm(KnownTable table) {
+        if (confirming.add(table)) {
+            LongConsumer confirmed = table.beginConfirming();
+            HttpNode node = transport.choose(List.of());
+            ask(Call.describing(table.name), node, response -> {
+                confirming.remove(table);
+                if (response == null) {
+                    node.suspect();
+                } else if (response.isSuccess()) {
+                    confirmed.accept(response.json().required("version").asLong());
+                }
+            });
+        }
+    }
+
     private void noteResult(JsonTree result) {
         if (!new Problem(0, result).isPassing()) {
             hasAnswered = true;
@@ -106,7 +125,7 @@ final class HttpCarrier implements Carrier {
         }
     }
 
-    private static Call call(List<Map<String, Object>> items, long leftNanos) {
+    static Call call(List<Map<String, Object>> items, long leftNanos) {
         return Call.query("/v1/lookup", Map.of("lookups", items, "wait_ms", 0))
                 .expecting("results")
                 .dueAt(System.nanoTime() + leftNanos);
@@ -279,7 +298,7 @@ final class HttpCarrier implements Carrier {
         }
     }
 
-    private static JsonTree resultAt(Response response, int index) {
+    static JsonTree resultAt(Response response, int index) {
         return response.isSuccess() ? response.json().path("results").path(index) : response.json();
     }
 

@@ -1,6 +1,7 @@
 package almanac.client;
 
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class KnownTable {
     private static final AtomicLongFieldUpdater<KnownTable> SEEN =
             AtomicLongFieldUpdater.newUpdater(KnownTable.class, "seen");
+    private static final AtomicLongFieldUpdater<KnownTable> DENIALS =
+            AtomicLongFieldUpdater.newUpdater(KnownTable.class, "denials");
+    private static final AtomicLongFieldUpdater<KnownTable> OVERTAKEN =
+            AtomicLongFieldUpdater.newUpdater(KnownTable.class, "overtakenDenials");
 
     final TableName name;
     final int hash;
@@ -31,6 +36,11 @@ final class KnownTable {
 
     private volatile long seen;
 
+    /** How often a current node has said that there is no such table, and how many of those are known to be older than {@link #seen}. */
+    private volatile long denials;
+
+    private volatile long overtakenDenials;
+
     KnownTable(TableName name) {
         this.name = name;
         this.hash = name.hashCode();
@@ -47,6 +57,27 @@ final class KnownTable {
         if (version > seen) {
             SEEN.accumulateAndGet(this, version, Math::max);
         }
+    }
+
+    /**
+     * Whether it was last said to be dropped. Nothing tells the drop's version, so any rows may be from a copy that has missed it. They count
+     * only once the table's present version has been asked for. Read this before {@link #seen}.
+     */
+    boolean isDenied() {
+        return denials > overtakenDenials;
+    }
+
+    void noteDenied() {
+        DENIALS.incrementAndGet(this);
+    }
+
+    /** Call it just before asking for the table's present version, and hand that to the result. */
+    LongConsumer beginConfirming() {
+        long before = denials;
+        return version -> {
+            saw(version);
+            OVERTAKEN.accumulateAndGet(this, before, Math::max);
+        };
     }
 
     /** For a version that a recovery has lost. */

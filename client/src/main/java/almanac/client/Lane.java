@@ -26,6 +26,10 @@ final class Lane {
     static final Problem CLOSED = Problem.noReply("These lookups have been closed.");
     private static final Problem OUTAGE =
             Problem.of(0, "unavailable", "No node answers. Check that the cluster is up.");
+    private static final Problem BEFORE_DROP = Problem.of(
+            0,
+            "version_not_reached",
+            "The table was dropped, and the copies that answer may have missed that. Try again.");
     private static final Problem SLOW_TENANT = Problem.of(
             0, "too_many_requests", "The copies have yet to answer this tenant's earlier lookups. Slow down.");
 
@@ -292,6 +296,7 @@ final class Lane {
             if (!rows.isNoTable() || rows.stale()) {
                 return false;
             }
+            seen.noteDenied(whole.batch.queries[index].table());
         } else {
             KnownTable table = whole.batch.tables[index];
             if (table == null
@@ -323,10 +328,26 @@ final class Lane {
         } else if (problem == null && lookup.trouble != null && carrier instanceof Link link) {
             followIfAhead(link, lookup, rows.version());
         }
-        if (problem == null && !learn(lookup, rows)) {
+        if (problem == null && lookup.followsDenial) {
+            repeatOnceConfirmed(carrier, lookup);
+        } else if (problem == null && !learn(lookup, rows)) {
             repeat(lookup, 0);
         } else if (settle(lookup)) {
+            if (problem != null && !rows.stale()) {
+                seen.noteDenied(lookup.query.table());
+            }
             lookup.answer(rows);
+        }
+    }
+
+    /** Meanwhile it goes on to the other copies, which may know of the drop. */
+    private void repeatOnceConfirmed(Carrier carrier, PendingLookup lookup) {
+        KnownTable table = Objects.requireNonNull(lookup.table);
+        if (table.isDenied()) {
+            http.confirm(table);
+            failed(carrier, lookup, BEFORE_DROP);
+        } else {
+            repeat(lookup, lookup.query.minVersion());
         }
     }
 
@@ -365,6 +386,7 @@ final class Lane {
         if (problem.stale()) {
             avoid(carrier, lookup, UNWELL_NANOS);
         }
+        seen.noteIfDenied(lookup.query.table(), problem);
         SeenVersions.Floor again = seen.refused(lookup.floor(), problem);
         if (again != null) {
             repeat(lookup, again.given());

@@ -248,7 +248,8 @@ final class LocalLookups {
 
     /** A version from before a recovery may be a lost one, which only a node can tell. */
     private static boolean hasVersion(LocalImage image, long asked, KnownTable table) {
-        return image.version >= table.seen()
+        return !table.isDenied()
+                && image.version >= table.seen()
                 && (asked == 0 || SeenVersions.Floor.minVersion(asked, image.version) == image.version)
                 && image.version >= asked;
     }

@@ -63,6 +63,7 @@ final class LocalTables {
     private final SeenVersions seen;
     private final Routes routes;
     private final FollowLinks links;
+    private final UnfollowedTables unfollowed;
     private final Map<LocalShape, LocalShape> shapes = new HashMap<>();
     private final Set<LocalTenant> requesting = new LinkedHashSet<>();
     private final CountDownLatch heardOfIdentity = new CountDownLatch(1);
@@ -82,6 +83,7 @@ final class LocalTables {
         this.loop = new Loop("almanac-local");
         this.room = new LocalRoom(options.localBytes(), this::isPreferred, this::release);
         this.links = new FollowLinks(this, routes, transport, loop);
+        this.unfollowed = new UnfollowedTables(this, transport);
         this.folder = new LocalFolder(this, options.localFolder(), transport.token());
     }
 
@@ -109,7 +111,7 @@ final class LocalTables {
     }
 
     /** Nothing is run once these are closed or broken. Any thread. */
-    private void later(Runnable work) {
+    void later(Runnable work) {
         try {
             loop.execute(() -> {
                 if (!isClosed) {
@@ -167,18 +169,11 @@ final class LocalTables {
         return table;
     }
 
-    /** A lookup has been told of a drop before the table's link has, so no later one may find its rows. Any thread. */
+    /** A lookup has been told of a drop before the table's link has. Its rows go, with any that were on their way. Any thread. */
     void noteMissing(TableName name) {
         LocalTable table = byName.get(name);
-        LocalImage image = table == null ? null : table.image;
-        if (table != null && image != null) {
-            image.freshUntilMillis = LocalClock.NEVER;
-            image.usableUntilMillis = LocalClock.NEVER;
-            later(() -> {
-                if (image.equals(table.image)) {
-                    release(table);
-                }
-            });
+        if (table != null && table.image != null) {
+            later(() -> release(table));
         }
     }
 
@@ -408,6 +403,7 @@ final class LocalTables {
         reviewIfDue();
         links.tick(nowMillis);
         currentAtMillis = links.reachesCurrentNode(nowMillis) ? nowMillis : currentAtMillis;
+        unfollowed.tick(nowMillis);
         folder.tick(nowMillis);
         completeRequests();
     }

@@ -54,6 +54,8 @@ final class PendingLookup {
     final int tenant;
 
     final @Nullable KnownTable table;
+    /** Whether its table {@linkplain KnownTable#isDenied was said to be dropped} when it began. */
+    final boolean followsDenial;
     /** The newest version that the client had seen when it began. */
     final long seen;
     /** Those whose digest it sends. */
@@ -91,6 +93,7 @@ final class PendingLookup {
         this.table = batch.tables[index];
         this.keys = query.keys().size();
         this.tenant = table == null ? query.table().tenantNumber() : table.tenant;
+        this.followsDenial = table != null && table.isDenied();
         this.seen = table == null ? 0 : table.seen();
         this.columns = table == null ? Columns.NONE : table.columns;
         this.preferred = table == null ? null : table.preferred;
@@ -120,6 +123,7 @@ final class PendingLookup {
         this.table = batch.tables[index];
         this.keys = from.keysOf[place];
         this.tenant = from.tenant(place);
+        this.followsDenial = false;
         this.seen = from.seen[place];
         this.columns = from.columns[place];
         this.preferred = from.target;

@@ -167,6 +167,27 @@ final class SeenVersions {
         }
     }
 
+    /** Notes what a failure says of a table that the client has seen. */
+    void noteIfDenied(TableName table, Problem problem) {
+        if (problem.code().equals("table_not_found") && !problem.stale()) {
+            noteDenied(table);
+        }
+    }
+
+    /** A current node has said that there is no such table. */
+    void noteDenied(TableName table) {
+        KnownTable known = find(table);
+        if (known != null) {
+            known.noteDenied();
+        }
+    }
+
+    /** See {@link KnownTable#isDenied}. */
+    boolean isDenied(TableName table) {
+        KnownTable known = find(table);
+        return known != null && known.isDenied();
+    }
+
     private long of(TableName table) {
         KnownTable known = find(table);
         return known == null ? 0 : known.seen();

@@ -21,7 +21,7 @@ public final class Table {
         this.transport = transport;
         this.seen = seen;
         this.name = name;
-        this.path = Call.tenantPath(name.tenant()) + "/tables/" + Call.segment(name.table());
+        this.path = Call.tablePath(name);
     }
 
     public TableName name() {
@@ -52,7 +52,7 @@ public final class Table {
     }
 
     public TableInfo info() {
-        return new TableInfo(transport.json(Call.get(path), "version"));
+        return new TableInfo(transport.send(Call.describing(name)).json());
     }
 
     public JsonTree setCopies(int copies) {
@@ -400,7 +400,17 @@ public final class Table {
 
     /** @param minVersion a version from elsewhere, such as another client's write, that the reply must not be older than */
     public RowReply get(String key, long minVersion) {
-        return seen.read(seen.floor(name, minVersion), least -> getAtLeast(key, least));
+        return read(minVersion, least -> getAtLeast(key, least));
+    }
+
+    private <T extends CopyReply> T read(long minVersion, LongFunction<T> lookup) {
+        boolean wasDenied = seen.isDenied(name);
+        T reply = seen.read(seen.floor(name, minVersion), lookup);
+        if (!wasDenied) {
+            return reply;
+        }
+        transport.confirm(name);
+        return seen.read(seen.floor(name, minVersion), lookup);
     }
 
     private RowReply getAtLeast(String key, long minVersion) {
@@ -423,7 +433,7 @@ public final class Table {
     }
 
     public LookupReply lookup(List<String> keys, long minVersion) {
-        return seen.read(seen.floor(name, minVersion), least -> {
+        return read(minVersion, least -> {
             Map<String, Object> body = Map.of("keys", Query.sendable(keys), "min_version", least);
             return new LookupReply(transport.json(Call.query(path + "/lookup", body), "version"));
         });

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the cluster's nodes in turn, passing over those that have not been answering. Thread-safe. */
@@ -117,6 +118,7 @@ final class Transport {
         } catch (RefusedException refused) {
             if (table != null) {
                 seen.saw(table, refused.problem().detail("version").asLong(0));
+                seen.noteIfDenied(table, refused.problem());
             }
             throw refused;
         }
@@ -130,6 +132,12 @@ final class Transport {
             response.headers().firstValue("Almanac-Committer").ifPresent(url -> noteCommitter(edited, url));
         }
         return response;
+    }
+
+    /** For rows of a table that {@linkplain KnownTable#isDenied was said to be dropped}. Throws if it still is. Otherwise, look them up again. */
+    void confirm(TableName table) {
+        LongConsumer confirmed = seen.known(table).beginConfirming();
+        confirmed.accept(send(Call.describing(table)).json().required("version").asLong());
     }
 
     /** Only a node that the user has named counts, so the token goes to no other. */

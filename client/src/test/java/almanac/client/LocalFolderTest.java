@@ -2,6 +2,7 @@ package almanac.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.client.FakeHttpNode.Answer;
 import java.io.File;
 import java.io.IOException;
 import java.net.URL;
@@ -19,6 +20,33 @@ import org.junit.jupiter.api.io.TempDir;
 class LocalFolderTest extends FakeCluster {
     @TempDir
     Path folder;
+
+    private volatile Answer ofLookups = Answer.error(503, "unavailable");
+
+    @Override
+    Answer answer(FakeHttpNode.Request request) {
+        return request.target().equals("/v1/lookup") ? ofLookups : super.answer(request);
+    }
+
+    @Test
+    void tableThatCannotBeFollowedIsErasedOnceACurrentNodeAnswersOverHttp() throws IOException {
+        for (FakeCopy copy : copies) {
+            copy.kill();
+        }
+        FolderFiles files = new FolderFiles(folder, "secret");
+        LocalShape shape = LocalShape.of(List.of("key", "node"), Match.EXACT, List.of(0));
+        files.writeTable(PRICES, "cluster", ImageBuilder.ofWhole(shape, 0).build(1, shape), null, () -> true);
+        var saved = new FolderFiles.SavedTable(PRICES, 1, System.currentTimeMillis());
+        files.writeIndex(new FolderFiles.Index("cluster", LocalClock.FOREVER, List.of(saved), List.of()));
+        lookups = almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder));
+        assertThat(lookups.get(PRICES, "k").local()).isTrue();
+
+        // A purge makes no version.
+        ofLookups = Answer.ok("{'results':[{'version':1,'stale':false,'rows':[null]}]}");
+
+        await(() -> !Files.exists(files.fileOf(PRICES)));
+        assertThat(lookups.localStats().tables()).isEmpty();
+    }
 
     @Test
     @EnabledOnOs(OS.LINUX)

@@ -1,0 +1,109 @@
+package almanac.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.client.FakeHttpNode.Answer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A client has seen version 1. The table is edited at 2, dropped at 3 and made again at 4, while some copies stay at 2. */
+class DropsTest extends FakeCluster {
+    private static final String TABLE = "/v1/tenants/acme/tables/prices";
+    private static final Answer NO_TABLE = Answer.error(404, "table_not_found");
+
+    private volatile Answer ofDescription = NO_TABLE;
+    private volatile Answer ofCopy = rowsAt(1);
+
+    @Override
+    Answer answer(FakeHttpNode.Request request) {
+        if (request.target().equals("/v1/lookup")) {
+            return Answer.ok("{'results':[" + ofCopy.body() + "]}");
+        } else if (request.target().startsWith(TABLE)) {
+            return request.target().equals(TABLE) ? ofDescription : ofCopy;
+        }
+        return super.answer(request);
+    }
+
+    private static Answer rowsAt(long version) {
+        return Answer.ok("{'version':" + version + ",'stale':false,'row':{},'rows':[{}]}");
+    }
+
+    @Test
+    void lookupsFindNoRowFromBeforeADropOfWhichTheyWereTold() {
+        lookups = almanac.openLookups(PATIENT.withDeadline(Duration.ofMinutes(1)));
+        long version = 1;
+        for (int queries : List.of(1, 20)) {
+            List<Query> some = Collections.nCopies(queries, query("k"));
+            lookups.getAll(some);
+            lookups.getAll(some);
+            ofDescription = NO_TABLE;
+            copies.forEach(copy -> copy.errorsByTable.put("acme/prices", "TABLE_NOT_FOUND No. stale=0"));
+            assertThat(lookups.getAll(some)).allMatch(Rows::isNoTable);
+
+            setCopiesTo(++version);
+            long described = descriptions();
+            CompletableFuture<List<Rows>> later = lookups.getAllAsync(some);
+            await(() -> later.isDone() || descriptions() > described + 1);
+            assertThat(later).isNotDone();
+
+            version += 2;
+            ofDescription = Answer.ok("{'version':" + version + "}");
+            copies.forEach(copy -> copy.lookups.clear());
+            long madeAgain = version;
+            await(() -> later.isDone()
+                    || copies.stream()
+                            .flatMap(copy -> copy.lookups.stream())
+                            .anyMatch(words -> words.get(2).equals("" + madeAgain)));
+            setCopiesTo(madeAgain);
+            assertThat(later.join()).allMatch(rows -> rows.version() == madeAgain);
+        }
+    }
+
+    @Test
+    void readsOverHttpFindNoRowFromBeforeADropOfWhichTheyWereTold() {
+        Table prices = almanac.table(PRICES);
+        Map<String, Runnable> ways = Map.of(
+                "get", () -> prices.get("k"),
+                "lookup", () -> prices.lookup(List.of("k")),
+                "many",
+                        () -> almanac.lookup(List.of(query("k"))).get(0).error().ifPresent(problem -> {
+                            throw new RefusedException(problem);
+                        }));
+        long version = 1;
+        prices.get("k");
+        for (var way : ways.entrySet()) {
+            ofDescription = NO_TABLE;
+            for (Answer answer : List.of(NO_TABLE, rowsAt(++version))) {
+                ofCopy = answer;
+                assertThatThrownBy(way.getValue()::run, way.getKey())
+                        .isInstanceOfSatisfying(
+                                RefusedException.class,
+                                e -> assertThat(e.code()).isEqualTo("table_not_found"));
+            }
+
+            version += 2;
+            ofDescription = rowsAt(version);
+            ofCopy = rowsAt(version);
+            way.getValue().run();
+            long described = descriptions();
+            assertThat(prices.get("k").version()).isEqualTo(version);
+            assertThat(descriptions()).isEqualTo(described);
+        }
+    }
+
+    private void setCopiesTo(long version) {
+        copies.forEach(copy -> copy.version = version);
+        copies.forEach(copy -> copy.errorsByTable.clear());
+    }
+
+    private long descriptions() {
+        return http.requests.stream()
+                .filter(request -> request.target().equals(TABLE))
+                .count();
+    }
+}
