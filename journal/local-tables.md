@@ -49,6 +49,6 @@ A trial checker with a local client, since replaced by a real process, ran six f
 ## What is left
 
 - With local tables, a lookup that needs the network fails after about 35 ms in which no node speaks. A cluster with one serving node that pauses so long fails such lookups.
-- A client that reaches only HTTP can't follow. What its folder has is erased by a drop, a revocation or the lease, but not by a purge.
+- A client that reaches only HTTP can't follow. It [now erases](bugs/http-only-client-keeps-purged-rows.md) what its folder has.
 - Tables' files are not synced, so after a loss of power some tables are fetched again.
-- The lease is counted on a clock that stands still while a machine is suspended.
+- The lease was counted on a clock that stands still while a machine is suspended, which [is fixed](bugs/lease-stands-still-in-suspension.md).

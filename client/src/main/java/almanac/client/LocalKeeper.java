@@ -1,6 +1,5 @@
 package almanac.client;
 
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,14 +14,16 @@ import java.util.concurrent.locks.LockSupport;
 final class LocalKeeper {
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** A call of {@link Lookups#keepLocal} that has yet to complete. */
+    private record Request(String tenant, CompletableFuture<Void> kept) {}
+
     private final Transport transport;
     private final Routes routes;
     private final LookupOptions options;
     private final boolean ownsKnownTables;
     private final Set<String> keptTenants = ConcurrentHashMap.newKeySet();
 
-    /** The calls of {@link Lookups#keepLocal} that have yet to complete, and their tenants. */
-    private final Map<CompletableFuture<Void>, String> requests = new ConcurrentHashMap<>();
+    private final Set<Request> requests = ConcurrentHashMap.newKeySet();
 
     private volatile LocalTables tables;
     private volatile boolean isClosed;
@@ -46,8 +47,9 @@ final class LocalKeeper {
     CompletableFuture<Void> keep(String tenant) {
         CompletableFuture<Void> kept = new CompletableFuture<>();
         keptTenants.add(tenant);
-        requests.put(kept, tenant);
-        var unused = kept.whenComplete((result, failure) -> requests.remove(kept));
+        Request request = new Request(tenant, kept);
+        requests.add(request);
+        var unused = kept.whenComplete((result, failure) -> requests.remove(request));
         if (isClosed) {
             refuse(kept);
         } else {
@@ -76,7 +78,7 @@ final class LocalKeeper {
         next.loop.guard(() -> {
             next.start();
             keptTenants.forEach(tenant -> next.keep(tenant, new CompletableFuture<>()));
-            requests.forEach((kept, tenant) -> next.keep(tenant, kept));
+            requests.forEach(request -> next.keep(request.tenant(), request.kept()));
         });
         System.getLogger(LocalKeeper.class.getName())
                 .log(System.Logger.Level.WARNING, "Local tables met a failure, and are fetched again", failure);
@@ -94,7 +96,7 @@ final class LocalKeeper {
                 LockSupport.parkNanos(PAUSE_NANOS);
             }
         }
-        requests.keySet().forEach(LocalKeeper::refuse);
+        requests.forEach(request -> refuse(request.kept()));
         if (ownsKnownTables) {
             transport.seen().releaseFromLocalTables();
         }
