@@ -117,6 +117,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The client: getting round a node that is dead, frozen or behind](client.md)
 - [The client's batches, windows and queues](client-batches.md)
 - [The client in other people's programs](client-life.md)
+- [Errors in the client's threads](errors-in-the-client.md)
 - [Clients that send exactly what they were given](exact-clients.md)
 
 ## The store

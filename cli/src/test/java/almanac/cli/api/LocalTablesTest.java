@@ -329,7 +329,7 @@ class LocalTablesTest extends ApiContract {
                     .thenApply(_ -> Thread.currentThread().equals(caller) ? null : ThreadExecutorMap.currentExecutor())
                     .get();
         }
-        await(() -> holds(folder, "Apple"));
+        Installation.await("the folder has the table", () -> holds(folder, "Apple"));
         CompletableFuture<Void> asked = new CompletableFuture<>();
         EventExecutor ending = thread;
         thread.execute(() -> {
@@ -344,7 +344,9 @@ class LocalTablesTest extends ApiContract {
         prices.purge();
         writer.table(tenantName, "later").replace(Csv.of("k,v\n1,Quince\n"));
 
-        await(() -> !holds(folder, "Apple") && holds(folder, "Bean") && holds(folder, "Quince"));
+        Installation.await(
+                "the folder follows",
+                () -> !holds(folder, "Apple") && holds(folder, "Bean") && holds(folder, "Quince"));
         kept.get();
     }
 
