@@ -75,6 +75,13 @@ class ErrorsTest extends FakeCluster {
         }
     }
 
+    @Test
+    void nameThatCannotBeSentNeverReachesTheLocalTablesThread() {
+        lookups = almanac.openLookups(LookupOptions.LOCAL);
+
+        assertThatThrownBy(() -> lookups.keepLocal("half\ud800")).isInstanceOf(IllegalArgumentException.class);
+    }
+
     private boolean isAnswered() {
         return lookups.getAll(List.of(query("k"))).get(0).failure().isEmpty();
     }
