@@ -81,10 +81,10 @@ final class Answers {
         Columns layout = columns[slot];
         if (layout == null) {
             Part part = partOf(slot);
-            int position = part.rows().columns().indexOf(column);
+            int position = Columns.find(part.rows().columns(), column);
             return position < 0 ? null : part.rows().value(part.index(), position);
         }
-        int position = rowAt[slot] == Rows.ABSENT ? -1 : indexOf(layout.names(), column);
+        int position = rowAt[slot] == Rows.ABSENT ? -1 : Columns.find(layout.names(), column);
         return position < 0 ? null : layout.cell(position, keyOf(slot), cells[slot], rowAt[slot]);
     }
 

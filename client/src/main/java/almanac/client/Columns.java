@@ -1,6 +1,7 @@
 package almanac.client;
 
 import java.util.List;
+import java.util.Locale;
 
 /**
  * A table's columns, which tables that have the same may share.
@@ -13,6 +14,21 @@ record Columns(List<String> names, int keyColumn, long digest) {
 
     static Columns whole(List<String> names) {
         return new Columns(names, -1, 0);
+    }
+
+    /** The place of a name in any letter case, as the cluster compares them, or -1. */
+    static int find(List<String> names, String name) {
+        int exact = names.indexOf(name);
+        if (exact >= 0) {
+            return exact;
+        }
+        String lowered = name.toLowerCase(Locale.ROOT);
+        for (int column = 0; column < names.size(); column++) {
+            if (names.get(column).toLowerCase(Locale.ROOT).equals(lowered)) {
+                return column;
+            }
+        }
+        return -1;
     }
 
     /** @param cells has the row's from {@code at}, each as a {@link BinaryReader} text */

@@ -26,7 +26,7 @@ public final class Enriched<E> {
         return event;
     }
 
-    /** One cell. Null if there is no such table, row or column, since one tenant's tables need not be like another's. */
+    /** One cell, by its column's name in any letter case. Null if there is no such table, row or column, since one tenant's tables need not be like another's. */
     public @Nullable String value(String lookup, String column) {
         return answers.value(answers.slotOf(lookup, index), column);
     }

@@ -174,10 +174,10 @@ public final class Rows {
         return false;
     }
 
-    /** One cell, or null if that key has no row. */
+    /** One cell, by its column's name in any letter case, or null if that key has no row. */
     public @Nullable String value(int index, String column) {
         List<String> names = columns.names();
-        int position = names.indexOf(column);
+        int position = Columns.find(names, column);
         if (position < 0 && !names.isEmpty()) {
             throw new IllegalArgumentException(
                     "There is no column '" + column + "' at version " + version + ". The columns are " + names + ".");

@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "Add tables' rows to the JSON Lines on standard input.",
             "For each lookup an event gets NAME_version and NAME_row, with NAME_stale if that applies, or else NAME_error."
-                    + " Other lines pass unchanged. Tables are kept in the process, so that it goes on through an outage."
+                    + " They replace any fields of those names. Other lines pass unchanged. Tables are kept in the process, so that it goes on through an outage."
         },
         footer = {
             "  almanac enrich hosts=host < events.jsonl",
@@ -99,7 +99,7 @@ public final class EnrichCommand extends ClientCommand {
             try {
                 for (EventLine line : lines) {
                     count(line);
-                    line.write(line.isEvent() ? plan.fieldsFor(checked(events.next())) : Map.of(), out);
+                    line.write(line.isEvent() ? plan.fieldsFor(checked(plan, events.next())) : Map.of(), out);
                 }
             } finally {
                 out.flush();
@@ -122,13 +122,14 @@ public final class EnrichCommand extends ClientCommand {
     }
 
     /** A token that doesn't work would fail every later event too. */
-    private Enriched<EventLine> checked(Enriched<EventLine> event) {
+    private Enriched<EventLine> checked(EventLookups plan, Enriched<EventLine> event) {
         AlmanacClientException failure = event.failure().orElse(null);
         if (failure != null && failure.code().equals("unauthorized")) {
             throw failure;
         }
-        if (failure != null) {
-            failures.merge(failure.code(), 1L, Long::sum);
+        String code = plan.failureOf(event);
+        if (code != null) {
+            failures.merge(code, 1L, Long::sum);
         }
         return event;
     }

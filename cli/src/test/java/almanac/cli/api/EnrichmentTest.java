@@ -1,5 +1,6 @@
 package almanac.cli.api;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.Installation;
@@ -15,14 +16,17 @@ import almanac.client.UploadOptions;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The Java client's enricher with its local tables, and the command that is built on it. */
 class EnrichmentTest extends ApiContract {
@@ -147,7 +151,7 @@ class EnrichmentTest extends ApiContract {
                 \u00EF\u00BB\u00BF{"host":"web"}
 
                 {"host":"caf\u00E9"}
-                {"host":"web","load":NaN}
+                {"host":"web","load"}
                 {"host":"caf\u00EF\u00BF\u00BD"}
                 text
                 """;
@@ -163,11 +167,96 @@ class EnrichmentTest extends ApiContract {
                 \u00EF\u00BB\u00BF{"host":"web","h_version":1,"h_row":{"host":"web","team":"red"}}
 
                 {"host":"caf\u00E9","h_version":1,"h_row":null}
-                {"host":"web","load":NaN}
+                {"host":"web","load"}
                 {"host":"caf\u00EF\u00BF\u00BD","h_version":1,"h_row":{"host":"caf\u00EF\u00BF\u00BD","team":"red"}}
                 text
                 """);
         assertThat(result.err()).contains("2 lines passed unchanged", "The first is line 4");
+    }
+
+    @Test
+    void columnsAreFoundInAnyLetterCase() throws Exception {
+        almanac.table(tenantName, "absent").replace(Csv.of("Host,Note\nweb,new\n"));
+
+        assertThat(answered().value("absent", "note")).isEqualTo("new");
+        Enriched<Event> local = awaitLocal();
+        assertThat(local.value("absent", "NOTE")).isEqualTo("new");
+        assertThat(local.answer("absent").value(0, "note")).isEqualTo("new");
+    }
+
+    @Test
+    void nothingElseInAnEventKeepsItFromItsRow(@TempDir Path home) throws Exception {
+        List<String> events = Stream.of(
+                        "\"mean\":NaN,\"most\":-Infinity",
+                        "\"query\":{\"a\\ud83d\":1},\"\\udce9\":2",
+                        "\"deep\":" + "[{\"a\":".repeat(100_000) + "\"}]\\\\\"" + "}]".repeat(100_000),
+                        "\"number\":" + "1".repeat(5000) + ",\"" + "n".repeat(100_000) + "\":0",
+                        "\"agent\":\"\\x22\t\",\"\\x22\":1")
+                .map(odd -> "{" + odd + ",\"h\\u006fst\":\"w\\u0065b\"")
+                .toList();
+
+        assertThat(enrich(
+                                home,
+                                "h:hosts=host",
+                                events.stream().map(event -> event + "}\n").collect(joining()))
+                        .lines())
+                .containsExactlyElementsOf(events.stream()
+                        .map(event -> event + ",\"h_version\":1,\"h_row\":{\"host\":\"web\",\"team\":\"red\"}}")
+                        .toList());
+    }
+
+    @Test
+    void keyFindsItsOwnRowOrGetsAnError(@TempDir Path home) throws Exception {
+        almanac.table(tenantName, "ports")
+                .replace(
+                        Csv.of("proto,port,team\ntcp,,none\ntcp,80,red\ntcp,10.10,x\ntcp,2,x\ntcp,2.0,blue\n"),
+                        UploadOptions.DEFAULT.keyColumns(List.of("proto", "port")));
+        Map<String, String> onCall = new LinkedHashMap<>();
+        Stream.of("80", "80.0", "8e+01").forEach(port -> onCall.put("{\"port\":" + port + "}", "Ada"));
+        onCall.put("{\"port\":2.0}", "Bo");
+        Stream.of("\"80.0\"", "80.5", "1e-999", '"' + "8".repeat(100_000) + '"')
+                .forEach(port -> onCall.put("{\"port\":" + port + "}", "no row"));
+        Stream.of(
+                        "{\"port\":[80]}",
+                        "{\"port\":{\"tcp\":80}}",
+                        "[{\"port\":80}]",
+                        "{\"port\":1e21}",
+                        "{\"port\":\"\\x38\"}")
+                .forEach(to -> onCall.put(to, "invalid_request invalid_request"));
+        String events = onCall.keySet().stream()
+                .map(to -> "{\"proto\":\"tcp\",\"to\":" + to + "}\n")
+                .collect(joining());
+
+        assertThat(enrich(home, "p:ports=proto,to.port t:teams=p_row.team", events)
+                        .lines())
+                .map(line -> JsonMapper.shared().readTree(line.replace("\\x", "")))
+                .map(event -> event.has("p_error")
+                        ? event.path("p_error").asString() + " "
+                                + event.path("t_error").asString()
+                        : event.path("t_row").path("oncall").asString("no row"))
+                .containsExactlyElementsOf(onCall.values());
+    }
+
+    @Test
+    void fieldsOfAnEarlierRunAreReplaced(@TempDir Path home) throws Exception {
+        assertThat(enrich(home, "h:hosts=host", """
+                {"h_error":"unavailable", "host":"db", "h_stale":true, "in":{"h_row":1}, "h_row":{"team":"old"} }
+                {"h_version":7,"h\\u005frow":{"team":"forged"}}
+                """)).isEqualTo("""
+                { "host":"db", "in":{"h_row":1},"h_version":1,"h_row":{"host":"db","team":"blue"}}
+                {"h_version":1,"h_row":null}
+                """);
+    }
+
+    private String enrich(Path home, String lookups, String events) throws Exception {
+        Installation installed = Installation.in(home);
+        Files.writeString(installed.home().resolve("events"), events);
+        return installed
+                .ok(
+                        Map.of("ALMANAC_TOKEN", http.token()),
+                        "enrich %s --tenant %s --wait 60 --url %s < events"
+                                .formatted(lookups, tenantName, admin.node()))
+                .out();
     }
 
     private Enriched<Event> answered() throws Exception {

@@ -103,6 +103,14 @@ class RedisCommandsTest extends ApiContract {
     }
 
     @Test
+    void fieldsAreFoundInAnyLetterCase() throws IOException {
+        try (Wire wire = connect()) {
+            wire.send("HMGET " + prices + "a PRICE Name absent\r\nQUIT\r\n");
+            assertThat(wire.rest().lines()).containsExactly("*3", "$1", "1", "$5", "Apple", "$-1", "+OK");
+        }
+    }
+
+    @Test
     void transactionWithAWriteRunsNothingAndTheConnectionGoesOn() throws IOException {
         String read = "HGET " + prices + "a price\r\n";
         try (Wire wire = connect()) {

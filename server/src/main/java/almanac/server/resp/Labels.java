@@ -68,6 +68,10 @@ final class Labels {
         return (!shows(shape, STALE) ? END_OF_JSON : stale ? STALE_IN_JSON : FRESH_IN_JSON).writeTo(target, at);
     }
 
+    static boolean isLabel(String field) {
+        return field.equals(VERSION) || field.equals(STALE);
+    }
+
     /** A field that is no column. */
     static void writeField(RespWriter out, String field, long version, boolean stale, boolean resp3) {
         switch (field) {

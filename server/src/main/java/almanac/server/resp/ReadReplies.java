@@ -8,6 +8,7 @@ import almanac.engine.lookup.Query;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
 import almanac.format.bytes.Words;
+import almanac.format.cells.Schema;
 import almanac.server.http.RowJson;
 import almanac.server.resp.Reads.Read;
 
@@ -241,6 +242,9 @@ final class ReadReplies {
         int query = queries.queryOf(key);
         Shape shape = queries.shape(query);
         int column = shape.positionOf(field);
+        if (column < 0 && !Labels.isLabel(field)) {
+            column = Schema.indexOf(shape.schema.columns(), field);
+        }
         if (column < 0) {
             Labels.writeField(out, field, queries.version(query), queries.isStale(query), resp3);
         } else if (column == shape.keyIndex) {
