@@ -171,7 +171,7 @@ export class SettingsTab extends State {
       rulesCard(table, table.description),
       card("Purging erases the history and the rows that were deleted. Today's rows stay.", "Purge history", purge),
       card(
-        "Dropping the table makes its lookups fail at once. While its history lasts, it can be restored.",
+        "Dropping the table makes its lookups fail at once. It can be restored for a week, by default.",
         "Drop table",
         drop,
       ),

@@ -90,7 +90,7 @@ public final class Almanac implements AutoCloseable {
         });
     }
 
-    /** Each can be restored while its history lasts. */
+    /** Each can be restored for a week, by default. */
     public Page<TableSummary> droppedTables(String tenant, Paging paging) {
         return Page.read(
                 transport,

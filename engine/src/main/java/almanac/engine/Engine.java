@@ -24,6 +24,7 @@ import almanac.engine.lookup.Lookups;
 import almanac.engine.lookup.Resumption;
 import almanac.engine.maintain.Expiries;
 import almanac.engine.maintain.Folds;
+import almanac.engine.maintain.ForcedStart;
 import almanac.engine.maintain.LastReads;
 import almanac.engine.maintain.Purges;
 import almanac.engine.node.Node;
@@ -95,6 +96,7 @@ public final class Engine {
     private final Folds folds;
     private final LastReads lastReads;
     private final Expiries expiries;
+    private final ForcedStart forcedStart;
     private final Cleaner cleaner;
     private final TenantRemoval tenantRemoval;
     private final @Nullable Committer committer;
@@ -143,6 +145,7 @@ public final class Engine {
         tables = new Tables(node, writes, history, rates, quotas, local, usage);
         lastReads = new LastReads(node);
         expiries = new Expiries(node, writes);
+        forcedStart = new ForcedStart(node, writes);
         reads = new Reads(node, history, local, lastReads::note);
         compactor = new Compactor(node, writes, history);
         cleaner = new Cleaner(node, writes);
@@ -231,6 +234,7 @@ public final class Engine {
                 tenantRemoval.start(cleaner);
                 lastReads.start(cleaner::isOnDuty);
                 expiries.start();
+                forcedStart.start(cleaner::isOnDuty);
                 new Balancer(node, cleaner).start();
             }
             if (copies != null) {

@@ -181,8 +181,8 @@ public final class AccessCommands {
     @Command(
             name = "resume",
             description = {
-                "Let the tokens that a recovery suspended work again.",
-                "First revoke those that had been revoked after the backup."
+                "Let the tokens that a recovery or a forced start suspended work again.",
+                "First revoke again those whose revocation may be lost."
             },
             footer = {"  almanac token resume", "  almanac token resume ID"})
     static final class ResumeTokens extends ClientCommand {

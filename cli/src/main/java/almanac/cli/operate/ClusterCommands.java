@@ -200,7 +200,8 @@ public final class ClusterCommands {
         static final String LAPSE = " That lapses unless the cluster starts within an hour.";
         static final String RISK = "After a full stop the pointer nodes wait for all members, to find the newest log."
                 + " Forcing lets a majority go ahead. If one of those has an old or empty disk, saved writes that only"
-                + " the absent members hold are lost. Each table's version jumps with its next write.";
+                + " the absent members hold are lost. Each table's version jumps, and all tokens but the admin's"
+                + " are suspended until `almanac token resume`.";
         static final String STORE_RISK =
                 "Store nodes refuse to work while so many are empty or old that some objects have no"
                         + " other replica. Forcing gives those objects up, and damages their tables. If the old disks are put"
@@ -229,7 +230,8 @@ public final class ClusterCommands {
                 return "From its next start, " + node.id() + " counts as holding its share of the objects." + LAPSE;
             }
             PointerService.force(cluster, node);
-            return "At its next start, " + node.id() + " goes ahead with a majority of the pointer nodes." + LAPSE;
+            return "At its next start, " + node.id() + " goes ahead with a majority of the pointer nodes." + LAPSE
+                    + " Then revoke again any token that was revoked lately, and run `almanac token resume`.";
         }
     }
 }

@@ -41,10 +41,16 @@ class ForcedStartTest {
             http.post(PRICES + "/replace", "sku,price\na,1\nb,1\n").ok();
             long kept = http.patch(PRICES + "/rows/a", "{'price':'2'}").version();
             http.post(TABLES + "quiet/replace", "k\na\n").ok();
+            var token =
+                    http.post("/v1/tenants/acme/tokens", "{'access':'read'}").ok();
+            Http revoked =
+                    new Http(config.nodes().getLast().url(), token.path("token").asString(), Map.of());
             cluster.kill(pointer.id());
             copy(log, home.resolve("older"));
             cluster.up();
             long lost = put(http, "b", "lost");
+            http.delete("/v1/tenants/acme/tokens/" + token.path("id").asString())
+                    .ok();
             long lostTable = http.post(TABLES + "later/replace", "k\na\n").version();
             await(
                     "a copy has it",
@@ -58,6 +64,10 @@ class ForcedStartTest {
 
             http.get(PRICES + "/rows/b?min_version=" + lost).fails(410, "version_expired");
             http.get(PRICES + "/rows/a?min_version=" + kept).ok();
+            revoked.get(PRICES + "/rows/a").fails(401, "unauthorized");
+            await(
+                    "a quiet table jumps",
+                    () -> http.get(TABLES + "quiet/rows/a").ok().path("version").asLong() > 1L << 37);
             long next = put(http, "c", "3");
             assertThat(List.of(
                             next,

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * There in a cluster that may have lost writes, since it was recovered from a backup or forced to start. A recovery makes every
- * table jump. A forced start can't write to the store, so each table jumps just before its next commit.
+ * table jump. A forced start can't write to the store, so a builder has each table jump afterwards, unless a write does that first.
  *
  * @param version the version that tables jump to, above all that can have been given out before
  */

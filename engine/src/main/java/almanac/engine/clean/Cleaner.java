@@ -190,7 +190,8 @@ public final class Cleaner {
         List<Versioned<Sweep>> sweeps = catalog.list(Sweep.FAMILY, "");
         List<Versioned<Pointer>> pointers = marks.due.read();
         List<Versioned<Erasure>> erasures = catalog.list(Erasure.FAMILY, "");
-        boolean onHold = !catalog.list(Hold.FAMILY, "").isEmpty();
+        boolean onHold = !Hold.ofBackups(catalog).isEmpty();
+        boolean followsForcedStart = Hold.followsForcedStart(catalog);
         List<FileRef> pins = catalog.stream(Claims.Claim.FAMILY, "", "")
                 .map(claim -> claim.get().pinned())
                 .filter(Objects::nonNull)
@@ -250,7 +251,9 @@ public final class Cleaner {
                 window,
                 recorded.stream().filter(erasure -> !erasure.get().isDone()).toList(),
                 isClean ? wasNotSpared : _ -> false);
-        troubles.attempt("condemn", () -> condemn(revision, sweeps, unnamed));
+        if (!followsForcedStart) {
+            troubles.attempt("condemn", () -> condemn(revision, sweeps, unnamed));
+        }
         return new Look(
                 packs,
                 hasAllPacks,

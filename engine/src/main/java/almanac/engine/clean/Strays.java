@@ -67,7 +67,7 @@ final class Strays {
                         .attempt("close an abandoned upload", upload.table(), () -> writes.send(upload.table(), close));
             }
         }
-        for (Versioned<Hold> hold : catalog.list(Hold.FAMILY, "")) {
+        for (Versioned<Hold> hold : Hold.ofBackups(catalog)) {
             // A renewal changes the generation, and so starts the count again.
             String renewal = hold.key() + "@" + hold.generation();
             int rounds = silences.getOrDefault(renewal, 0) + 1;

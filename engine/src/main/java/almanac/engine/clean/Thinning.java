@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the runs that {@link Remnant}s stand in for. Once a remnant is durable, a pin rebuilds its run and doesn't use
- * it. No run comes back into a table, since a restore copies. So if at a later barrier nothing names it, nothing will need it.
+ * it. No run comes back into a table, since a restore copies and a forced start rebuilds. So if at a later barrier nothing names it, nothing will need it.
  */
 final class Thinning {
     private static final int READS_AT_ONCE = 8;

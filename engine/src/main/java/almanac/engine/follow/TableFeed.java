@@ -93,6 +93,10 @@ final class TableFeed extends Feed {
             }
             return;
         }
+        if (node.pointer(table).generation() < generation) {
+            end(ErrorCode.UNAVAILABLE.because("A forced start has taken the table back. Follow it again."));
+            return;
+        }
         HeldView next = feeds.copies.holdAfter(table, generation, WAIT_MILLIS);
         if (next != null) {
             advanceTo(next);

@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Makes the runs of an earlier version again from their {@link Remnant}s. */
-final class Rebuilder {
+public final class Rebuilder {
     /** The entries of a run that lie between two versions. */
     private record Source(Run run, long oldest, long newest) {}
 
@@ -31,7 +31,7 @@ final class Rebuilder {
     /** A rebuild holds a partition of a run, which is charged to nobody. */
     private final Permits turns;
 
-    Rebuilder(Node node) {
+    public Rebuilder(Node node) {
         this.node = node;
         this.turns = new Permits(node.scheduler(), 1);
     }
@@ -47,8 +47,7 @@ final class Rebuilder {
         for (Run run : pinned.snapshot().edits()) {
             Remnant remnant = current.snapshot().edits().contains(run) ? null : Remnant.find(node, run);
             if (remnant != null) {
-                Run rebuilt = turns.with(() -> rebuild(remnant, pinned.hash(), objects));
-                snapshot = snapshot.compact(List.of(run), rebuilt, 0);
+                snapshot = snapshot.compact(List.of(run), rebuild(remnant, pinned.hash(), objects), 0);
             }
         }
         return new Table(snapshot, pinned.base());
@@ -66,8 +65,13 @@ final class Rebuilder {
         }
     }
 
+    /** A new run with the entries of the remnant's. */
+    public Run rebuild(Remnant remnant, KeyHash hash, ObjectWriter objects) {
+        return turns.with(() -> follow(remnant, hash, objects));
+    }
+
     /** Follows the successors until it meets one that is still there. */
-    private Run rebuild(Remnant first, KeyHash hash, ObjectWriter objects) {
+    private Run follow(Remnant first, KeyHash hash, ObjectWriter objects) {
         List<Source> sources = new ArrayList<>(List.of(new Source(first.run(), 0, Long.MAX_VALUE)));
         Remnant next = first;
         while (true) {

@@ -44,7 +44,7 @@ public record Remnant(TableName table, Run run, @Nullable Rest rest) {
     }
 
     /** Finds every remnant that was saved before the call. */
-    static @Nullable Remnant find(Node node, Run run) {
+    public static @Nullable Remnant find(Node node, Run run) {
         List<Listed> listed =
                 objectsOf(run).isEmpty() ? List.of() : node.await(node.store().list(nameFor(run), "", 1));
         try {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells lookups that a table doesn't exist. The first lookup of a name passes a barrier, so a table that was just made is
- * found. After that, or while the node is cut off, lookups without a token are answered from what the node knows, and
- * labelled. Tasks only, unless a method says otherwise.
+ * found. After that, lookups without a token are answered from what the node knows, and labelled. So they are while it is cut off, and a name
+ * that no barrier has checked is then stale at once. Tasks only, unless a method says otherwise.
  */
 final class AbsentTables {
     /** A node counts as cut off once a barrier has been unanswered, or the feed silent, for this long. */
@@ -82,9 +82,10 @@ final class AbsentTables {
     Problem known(TableName table) {
         long labelMillis = asOfMillis;
         long now = scheduler.monotonicMillis();
+        boolean isChecked = isSure(table, now);
         return floors.maySurelyDeny(table)
-                        && (isSure(table, now) || (catalog.servesLookups() && isCutOff(now) && seemsAbsent(table)))
-                ? notFound(table, labelMillis, now)
+                        && (isChecked || (catalog.servesLookups() && isCutOff(now) && seemsAbsent(table)))
+                ? notFound(table, isChecked ? labelMillis : -NEVER, now)
                 : null;
     }
 
@@ -102,7 +103,7 @@ final class AbsentTables {
             long millis = Math.min(PATIENCE_MILLIS - waitedMillis, deadline.endMillis() - scheduler.monotonicMillis());
             certain = passed.awaitUntil(scheduler, () -> lastPassed >= barrier, millis);
         }
-        long labelMillis = asOfMillis;
+        long labelMillis = certain || isSure(table, scheduler.monotonicMillis()) ? asOfMillis : -NEVER;
         if (!directory.find(table, deadline.endMillis()).exists()) {
             if (!certain && !floors.mayDeny(table)) {
                 throw ErrorCode.UNAVAILABLE.because(

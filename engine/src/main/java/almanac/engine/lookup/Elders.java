@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,9 @@ public final class Elders {
     private @Nullable Long othersHadOneAtMillis;
     private @Nullable Long barrierRevision;
 
+    /** No lookup is answered before the barrier, but a connection may have got its token from any mirror by then. */
+    private boolean hasAskedBeforeBarrier;
+
     public Elders(Node node, Tokens tokens, Revocations revocations, Resumption resumption) {
         this.node = node;
         this.catalog = node.catalog();
@@ -126,13 +130,7 @@ public final class Elders {
     /** As {@link Tokens#authenticate}, for a caller that only looks keys up. */
     public Grant authenticate(String token) {
         long askedAtMillis = node.nowMillis() - REMEMBERED_MILLIS;
-        Vouched vouched = isStranded() && Tokens.isWellFormed(token)
-                ? ask(
-                        new Vouch(token),
-                        Stream.concat(wholeMaps("").stream(), node.members().with(Role.SERVE).stream())
-                                .distinct()
-                                .toList())
-                : null;
+        Vouched vouched = isStranded() && Tokens.isWellFormed(token) ? askWhose(token) : null;
         if (vouched == null || !isStranded()) {
             return tokens.authenticate(token);
         }
@@ -144,6 +142,19 @@ public final class Elders {
         }
         tokens.requireStillHolds(vouched.grant());
         return vouched.grant();
+    }
+
+    /** Only a mirror counts that has every revocation which an earlier process of this node has seen in its own. */
+    private @Nullable Vouched askWhose(String token) {
+        Long barrier = barrier();
+        hasAskedBeforeBarrier |= barrier == null;
+        long least = barrier == null ? 0 : Math.max(barrier, resumption.inheritedRevocations());
+        return ask(
+                new Vouch(token),
+                Stream.concat(wholeMaps("").stream(), node.members().with(Role.SERVE).stream())
+                        .distinct()
+                        .toList(),
+                vouched -> vouched.revision() >= least);
     }
 
     /** Null if this node has a map, or no other can say. */
@@ -178,7 +189,10 @@ public final class Elders {
         Long passed = barrierRevision != null
                 ? barrierRevision
                 : ask(new Barrier(node.id(), resumption.machine()), wholeMaps(""));
-        if (passed != null) {
+        if (passed != null && barrierRevision == null) {
+            if (hasAskedBeforeBarrier) {
+                revocations.gatherSince(passed);
+            }
             barrierRevision = passed;
         }
         return passed;
@@ -197,6 +211,10 @@ public final class Elders {
     }
 
     private <R> @Nullable R ask(Call<R> call, List<String> nodes) {
+        return ask(call, nodes, _ -> true);
+    }
+
+    private <R> @Nullable R ask(Call<R> call, List<String> nodes, Predicate<R> isRecent) {
         if (remembered.size() >= MOST_REMEMBERED) {
             remembered.clear();
         }
@@ -206,7 +224,12 @@ public final class Elders {
                         node.scheduler(),
                         nodes,
                         HEAD_START_MILLIS,
-                        other -> node.calls().send(other, call, ANSWER_MILLIS),
+                        other -> node.calls().send(other, call, ANSWER_MILLIS).thenApply(answer -> {
+                            if (!isRecent.test(answer)) {
+                                throw ErrorCode.UNAVAILABLE.because("That node's mirror is behind.");
+                            }
+                            return answer;
+                        }),
                         Elders::isVerdict));
         return node.scheduler().awaitDone(reply, 2 * ANSWER_MILLIS)
                         && (!reply.isCompletedExceptionally() || isVerdict(reply.exceptionNow()))

@@ -223,6 +223,7 @@ public final class Lookups {
                 return forwarded;
             }
             absent.passBarrier(deadline);
+            elders.requireRun();
         }
         losses.refuse(lookup.table(), lookup.minVersion());
         absent.require(lookup.table(), lookup.minVersion() > 0, deadline);

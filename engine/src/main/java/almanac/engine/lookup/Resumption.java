@@ -17,13 +17,16 @@ import almanac.engine.port.MappedFiles;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.Proof;
+import almanac.engine.task.Signal;
 import almanac.engine.task.Tasks;
 import almanac.engine.tenant.Revocations;
+import almanac.engine.tenant.Token;
 import almanac.format.cells.KeyHash;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,8 +36,8 @@ import org.slf4j.LoggerFactory;
  * It borrows the newest map in reach, and its {@link Watermark} proves that no earlier process has answered from a later one.
  * Any other node keeps only its floors there, by which its next process forwards. See journal/restart-in-outage.md.
  *
- * <p>A node in a remote zone that is cut off can ask nobody whether it has since run on another machine. So such a run answers nothing in its
- * first {@link #HANDOVER_MILLIS}, and a process that starts sooner than that after the last one on its own machine has missed no answer. Tasks only.
+ * <p>A node in a remote zone that is cut off can ask nobody whether it has since run on another machine. So a process that follows
+ * a remote run without its proof answers nothing in its first {@link #HANDOVER_MILLIS}, whatever its own settings are. And a process that starts sooner than that after the last one on its own machine has missed no answer. Tasks only.
  */
 public final class Resumption implements Standstills, FloorNotes {
 
@@ -57,6 +60,10 @@ public final class Resumption implements Standstills, FloorNotes {
     private final SavedMap savedMap;
     private final int machine;
     private final long startUptimeMillis;
+    private final Signal begun = new Signal();
+
+    /** That of the last process's proof. */
+    private final @Nullable ServingRun leftRun;
 
     private volatile @Nullable Watermark watermark;
     private Set<Long> inherited = Set.of();
@@ -71,21 +78,22 @@ public final class Resumption implements Standstills, FloorNotes {
 
     public Resumption(Node node, Revocations revocations, Budget budget, Proof proof, MappedFiles disk) {
         this.startUptimeMillis = proof.uptimeMillis();
-        this.savedMap = new SavedMap(node.scheduler(), node.catalog(), revocations, disk);
+        this.savedMap = new SavedMap(node.scheduler(), node.catalog(), disk);
         this.node = node;
         this.catalog = node.catalog();
         this.revocations = revocations;
         this.proof = proof;
         this.loans = new MapLoans(node, budget);
         this.runs = new ServingRuns(node);
-        this.machine = Watermark.leftIn(proof)
-                .map(left -> new ServingRun(left.run()).machine())
-                .orElseGet(proof::machine);
+        this.leftRun =
+                Watermark.leftIn(proof).map(left -> new ServingRun(left.run())).orElse(null);
+        this.machine = leftRun == null ? proof.machine() : leftRun.machine();
     }
 
     public void start(@Nullable Copies copies) {
         loans.start();
         runs.start();
+        revocations.onChange(this::noteHeard);
         catalog.onReload(() -> {
             if (watermark != null) {
                 watermark.enterEra(era());
@@ -94,7 +102,10 @@ public final class Resumption implements Standstills, FloorNotes {
         if (copies == null) {
             // Taking the note over may fail, which the feed's witness must not.
             var _ = current();
-            catalog.beforeChanges(this::noteDrops);
+            catalog.beforeChanges(changes -> {
+                noteDrops(changes);
+                noteRevocations(changes);
+            });
             node.scheduler()
                     .start("inherit the floors", () -> Watermark.leftIn(proof).ifPresent(this::inheritFloorsWhenDue));
             node.scheduler().start(BEGIN_RUN, this::beginRunWithoutCopies);
@@ -106,7 +117,6 @@ public final class Resumption implements Standstills, FloorNotes {
             }
         });
         if (isRemote()) {
-            revocations.onNews(() -> Optional.ofNullable(watermark).ifPresent(mark -> mark.noteSavedMap(0)));
             // Apart, since saving a large map takes a while.
             whileAnswering(
                     "note this process",
@@ -120,26 +130,46 @@ public final class Resumption implements Standstills, FloorNotes {
     public void beginRun() {
         ServingRun run = Watermark.leftIn(proof)
                 .map(left -> new ServingRun(left.run()))
-                .filter(left -> left.equals(catalog.get(ServingRun.FAMILY, node.id())))
+                .filter(left -> left.equals(lastRun()) && left.isRemote() == isRemote())
                 .orElseGet(this::beginAnotherRun);
-        watermark = current().next(proof, run.id(), era(), catalog.revision(), newestFloor);
+        watermark = current().next(proof, run.id(), era(), catalog.revision(), newestFloor, revocations.heard());
         takenOver = null;
+        begun.raise();
     }
 
     private ServingRun beginAnotherRun() {
-        ServingRun last = catalog.get(ServingRun.FAMILY, node.id());
-        if (isRemote() && last != null && last.machine() != machine) {
+        if (mustOutwaitLastRun()) {
             LOG.info(
-                    "This node last ran on another machine, so it waits up to {} s before it answers",
+                    "This node may have last run on another machine, so it waits up to {} s before it answers",
                     HANDOVER_MILLIS / 1000);
             node.scheduler().sleep(Math.max(0, startUptimeMillis + HANDOVER_MILLIS - proof.uptimeMillis()));
         }
-        return runs.begin(machine);
+        return runs.begin(machine, isRemote());
     }
 
-    /** Throws while a node in a remote zone has neither begun a run nor gone on with the last. */
+    /** Two machines may share a name, so only the proof tells that a remote run was here. Runs of 0.4.0 don't say that they are remote. */
+    private boolean mustOutwaitLastRun() {
+        ServingRun last = lastRun();
+        return last != null && !last.equals(leftRun) && (last.isRemote() || (isRemote() && ranElsewhere()));
+    }
+
+    private boolean ranElsewhere() {
+        ServingRun last = lastRun();
+        return last != null && last.machine() != machine;
+    }
+
+    private @Nullable ServingRun lastRun() {
+        return catalog.get(ServingRun.FAMILY, node.id());
+    }
+
+    /** Throws until this process has begun a run or gone on with the last, if an answer before that could escape some proof. */
     void requireRun() {
-        if (watermark == null && isRemote()) {
+        if (watermark != null) {
+            return;
+        }
+        if (isRemote()
+                || mustOutwaitLastRun()
+                || (ranElsewhere() && !begun.awaitUntil(node.scheduler(), () -> watermark != null, PAUSE_MILLIS))) {
             throw ErrorCode.UNAVAILABLE.because("This node is starting. Ask another.");
         }
     }
@@ -158,7 +188,11 @@ public final class Resumption implements Standstills, FloorNotes {
 
     private boolean followsAtOnce(Watermark left) {
         long gapMillis = startUptimeMillis - left.aliveAtMillis();
-        return isRemote() && left.aliveAtMillis() != 0 && gapMillis >= 0 && gapMillis < HANDOVER_MILLIS;
+        return isRemote()
+                && new ServingRun(left.run()).isRemote()
+                && left.aliveAtMillis() != 0
+                && gapMillis >= 0
+                && gapMillis < HANDOVER_MILLIS;
     }
 
     int machine() {
@@ -172,6 +206,12 @@ public final class Resumption implements Standstills, FloorNotes {
     /** Whether {@link #inherited} covers all that earlier processes have answered, so that it takes no barrier to forward. */
     boolean hasInheritedFloors() {
         return inheritedFloors != null;
+    }
+
+    /** A mirror that is short of this revision may lack a revocation that an earlier process has seen in its own. */
+    long inheritedRevocations() {
+        Watermark floors = inheritedFloors;
+        return floors == null ? 0 : floors.revokedThrough();
     }
 
     @Override
@@ -235,6 +275,43 @@ public final class Resumption implements Standstills, FloorNotes {
         }
     }
 
+    private void noteRevocations(Changes changes) {
+        for (Change change : changes.changes()) {
+            if (change.key().startsWith(Token.FAMILY.prefix())
+                    && Optional.ofNullable(change.value())
+                            .map(Token.FAMILY::decodeOrNull)
+                            .filter(Token::revoked)
+                            .isPresent()) {
+                current().raiseRevokedThrough(change.generation());
+            }
+        }
+    }
+
+    /** Until this process has a watermark of its own, nothing covers those that the last one had heard of. */
+    private void noteHeard() {
+        if (watermark != null) {
+            watermark.noteHeard(revocations.heard());
+        } else {
+            current()
+                    .heard()
+                    .ifPresent(earlier -> current()
+                            .noteHeard(Stream.concat(earlier.stream(), revocations.heard().stream())
+                                    .distinct()
+                                    .toList()));
+        }
+    }
+
+    /** Takes on the floors and the revocations of the proof, unless it has been deleted since it was read, or lacks some. */
+    private boolean inherit(Watermark left) {
+        Optional<List<String>> revoked = current().heard();
+        if (current().run() != left.run() || revoked.isEmpty()) {
+            return false;
+        }
+        revocations.hear(revoked.get());
+        inheritedFloors = current().copy();
+        return true;
+    }
+
     private void beginRunWithoutCopies() {
         while (!catalog.hasSynced() || !node.scheduler().troubles().attempt(BEGIN_RUN, this::beginRun)) {
             node.scheduler().sleep(PAUSE_MILLIS / 10);
@@ -255,9 +332,8 @@ public final class Resumption implements Standstills, FloorNotes {
                 if (newest != null
                         && newest.era() == left.era()
                         && runs.isLast(new ServingRun(left.run()), newest.node())
-                        && !catalog.hasSynced()
-                        && current().run() == left.run()) {
-                    inheritedFloors = current().copy();
+                        && !catalog.hasSynced()) {
+                    inherit(left);
                 }
             });
             node.scheduler().sleep(PAUSE_MILLIS);
@@ -281,12 +357,9 @@ public final class Resumption implements Standstills, FloorNotes {
     }
 
     private boolean resumeAlone(Watermark left) {
-        SavedMap.Content saved = followsAtOnce(left) ? savedMap.read(left) : null;
-        if (saved == null) {
-            return false;
-        }
-        revocations.hear(saved.revoked());
-        return goOnFrom(saved.map(), left, node.nowMillis() - (proof.uptimeMillis() - left.currentAsOfMillis()));
+        Changes saved = followsAtOnce(left) ? savedMap.read(left) : null;
+        return saved != null
+                && goOnFrom(saved, left, node.nowMillis() - (proof.uptimeMillis() - left.currentAsOfMillis()));
     }
 
     private boolean resume(Watermark left, boolean evenAlone) {
@@ -312,15 +385,10 @@ public final class Resumption implements Standstills, FloorNotes {
             return false;
         }
         revocations.gatherSince(map.revision());
-        if (catalog.hasSynced() || (catalog.revision() > 0 && era() != era)) {
+        if (catalog.hasSynced() || (catalog.revision() > 0 && era() != era) || !inherit(left)) {
             return false;
         }
         Watermark continued = current();
-        if (continued.run() != left.run()) {
-            // The proof has been deleted since it was read.
-            return false;
-        }
-        inheritedFloors = continued.copy();
         // This process may take those copies further.
         inherited = continued.takeStandstills();
         catalog.relyOnMirrorAsOf(currentAsOfMillis);

@@ -6,7 +6,6 @@ import almanac.engine.port.MappedFiles;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.Scheduler;
-import almanac.engine.tenant.Revocations;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
@@ -23,16 +22,12 @@ import org.jspecify.annotations.Nullable;
  * file's random name, so no old disk has such a file. It is deleted once the feed speaks again, since no purge would reach it. Tasks only.
  */
 final class SavedMap {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final long SILENCE_MILLIS = 1000;
     private static final int PAGE_RECORDS = 1000;
 
-    /** @param revoked the tokens of whose end only other nodes have told */
-    record Content(Changes map, List<String> revoked) {}
-
     private final Scheduler scheduler;
     private final Catalog catalog;
-    private final Revocations revocations;
     private final MappedFiles disk;
 
     /** Of the file that this process has open, or 0. */
@@ -40,10 +35,9 @@ final class SavedMap {
 
     private long revision;
 
-    SavedMap(Scheduler scheduler, Catalog catalog, Revocations revocations, MappedFiles disk) {
+    SavedMap(Scheduler scheduler, Catalog catalog, MappedFiles disk) {
         this.scheduler = scheduler;
         this.catalog = catalog;
-        this.revocations = revocations;
         this.disk = disk;
     }
 
@@ -53,21 +47,19 @@ final class SavedMap {
             watermark.noteSavedMap(0);
             hold(0);
         } else if (number == 0 || watermark.savedMap() != number || revision != catalog.revision()) {
-            Content content = new Content(
-                    new Changes(catalog.revision(), true, catalog.share(null).toList()), revocations.heard());
+            Changes map =
+                    new Changes(catalog.revision(), true, catalog.share(null).toList());
             long next = scheduler.random() | 1;
-            var _ = scheduler.await(disk.make(nameOf(next), 0, output -> write(content, output)));
-            if (content.revoked().containsAll(revocations.heard())) {
-                watermark.noteSavedMap(next);
-            }
-            revision = content.map().revision();
+            var _ = scheduler.await(disk.make(nameOf(next), 0, output -> write(map, output)));
+            watermark.noteSavedMap(next);
+            revision = map.revision();
             hold(next);
         }
     }
 
     /** Null unless the last process left one, and the disk has it. */
     @Nullable
-    Content read(Watermark left) {
+    Changes read(Watermark left) {
         hold(0);
         MemorySegment file = left.savedMap() == 0
                 ? null
@@ -91,10 +83,9 @@ final class SavedMap {
     }
 
     /** Each page has a checksum, since only the ends of a file that an earlier process left are checked. */
-    private static void write(Content content, Output output) {
-        Encoder head = new Encoder().number(FORMAT_VERSION).number(content.map().revision());
-        writePage(head.list(content.revoked(), (token, out) -> out.text(token)), output);
-        List<Change> records = content.map().changes();
+    private static void write(Changes map, Output output) {
+        writePage(new Encoder().number(FORMAT_VERSION).number(map.revision()), output);
+        List<Change> records = map.changes();
         for (int from = 0; from < records.size(); from += PAGE_RECORDS) {
             writePage(
                     Watermark.write(
@@ -109,16 +100,15 @@ final class SavedMap {
         output.write(sealed.array(), sealed.size());
     }
 
-    private static Content decode(byte[] file) {
+    private static Changes decode(byte[] file) {
         Decoder in = new Decoder(file);
         Decoder head = readPage(in).expectFormat(FORMAT_VERSION, "a saved map");
         long revision = head.number();
-        List<String> revoked = head.list(Decoder::text);
         List<Change> records = new ArrayList<>();
         while (in.hasMore()) {
             records.addAll(Watermark.read(readPage(in)));
         }
-        return new Content(new Changes(revision, true, records), revoked);
+        return new Changes(revision, true, records);
     }
 
     private static Decoder readPage(Decoder in) {

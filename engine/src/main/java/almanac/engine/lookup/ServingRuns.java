@@ -4,6 +4,7 @@ import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.ServingRun;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Call;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.node.Node;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore.Lane;
@@ -45,8 +46,8 @@ final class ServingRuns {
     }
 
     /** Ends this node's last run, and returns the next. */
-    ServingRun begin(int machine) {
-        ServingRun run = ServingRun.on(machine, node.scheduler().random());
+    ServingRun begin(int machine, boolean isRemote) {
+        ServingRun run = ServingRun.on(machine, isRemote, node.scheduler().random());
         catalog.update(transaction -> {
             Versioned<ServingRun> last = catalog.read(ServingRun.FAMILY, node.id());
             if (run.equals(last.value())) {
@@ -64,6 +65,9 @@ final class ServingRuns {
     /** After a barrier, for a node that has no map, and is about to forward lookups that a proof on another machine would lack. */
     void endIfElsewhere(String asker, int machine) {
         ServingRun run = catalog.get(ServingRun.FAMILY, asker);
+        if (run != null && run.isRemote()) {
+            throw ErrorCode.UNAVAILABLE.because("A run in a remote zone ends only once its successor has waited.");
+        }
         if (run != null && run.machine() != machine) {
             end(run);
         }

@@ -27,7 +27,7 @@ import java.util.stream.LongStream;
 
 /**
  * A node's {@link Proof}: how far its mirror has come, and the last changes on the way. Those let the next process
- * use the map of a node that was a moment behind. It also has the {@link FloorNotes}. The process may die between any two stores. Tasks only.
+ * use the map of a node that was a moment behind. It also has the {@link FloorNotes}, and the revocations that the node knows of. The process may die between any two stores. Tasks only.
  */
 final class Watermark {
 
@@ -45,7 +45,15 @@ final class Watermark {
     private static final int ALIVE_AT = 56;
     private static final int CURRENT_AS_OF_AT = 64;
     private static final int SAVED_MAP_AT = 72;
-    private static final int STANDSTILLS_AT = 80;
+    private static final int REVOKED_THROUGH_AT = 80;
+    private static final int HEARD_LENGTH_AT = 88;
+    private static final int HEARD_AT = 96;
+
+    /** For about 3,800 tokens. */
+    private static final int HEARD_BYTES = 64 << 10;
+
+    private static final long NOT_WHOLE = -1;
+    private static final int STANDSTILLS_AT = HEARD_AT + HEARD_BYTES;
 
     /** As many tables as commit in a second of the full load. */
     private static final int MOST_STANDSTILLS = 4096;
@@ -77,8 +85,10 @@ final class Watermark {
      *
      * @param newestFloor the highest that this process has noted. Any above both is of a history that has ended
      */
-    Watermark next(Proof proof, long run, long era, long revision, long newestFloor) {
+    Watermark next(Proof proof, long run, long era, long revision, long newestFloor, List<String> heard) {
         Watermark draft = blank();
+        draft.raiseRevokedThrough(Math.min(revokedThrough(), revision));
+        draft.noteHeard(heard);
         draft.raiseOwnFloors(revision);
         for (int place = 0; place < FLOOR_PLACES; place++) {
             draft.raiseFloor(
@@ -126,6 +136,38 @@ final class Watermark {
     private static long floorAt(Source source, long tableHash) {
         long place = (source == Source.OWN ? 0L : FLOOR_PLACES) + Math.floorMod(tableHash, FLOOR_PLACES);
         return FLOORS_AT + place * Long.BYTES;
+    }
+
+    /** On a node without copies, the revision of the last revocation in its mirror. */
+    long revokedThrough() {
+        return get(REVOKED_THROUGH_AT);
+    }
+
+    void raiseRevokedThrough(long revision) {
+        set(REVOKED_THROUGH_AT, Math.max(revokedThrough(), revision));
+    }
+
+    /** The tokens of whose end only other nodes have told. Empty if they were too many, or the process died while it noted them. */
+    Optional<List<String>> heard() {
+        long length = get(HEARD_LENGTH_AT);
+        if (length == NOT_WHOLE) {
+            return Optional.empty();
+        }
+        List<String> tokens = new ArrayList<>();
+        for (Decoder in = new Decoder(memory.asSlice(HEARD_AT, length).toArray(JAVA_BYTE)); in.hasMore(); ) {
+            tokens.add(in.text());
+        }
+        return Optional.of(tokens);
+    }
+
+    void noteHeard(List<String> tokens) {
+        Encoder out = new Encoder();
+        tokens.forEach(out::text);
+        set(HEARD_LENGTH_AT, NOT_WHOLE);
+        if (out.size() <= HEARD_BYTES) {
+            MemorySegment.copy(out.array(), 0, memory, JAVA_BYTE, HEARD_AT, out.size());
+            set(HEARD_LENGTH_AT, out.size());
+        }
     }
 
     long run() {

@@ -1,6 +1,7 @@
 package almanac.engine.storage;
 
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
@@ -23,6 +24,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,14 @@ public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
     public record Loss(Versioned<Pointer> pointer, @Nullable Table table, Set<FileRef> files) {
         public boolean hits(Run run) {
             return run.files().stream().anyMatch(files::contains);
+        }
+
+        private boolean isOnlyOfRuns() {
+            return table != null
+                    && Stream.concat(table.snapshot().edits().stream(), table.snapshot().outcomes().stream())
+                            .flatMap(run -> run.files().stream())
+                            .collect(Collectors.toSet())
+                            .containsAll(files);
         }
     }
 
@@ -90,7 +101,16 @@ public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
         }
     }
 
+    /** Throws {@code UNAVAILABLE} for runs that a builder may yet bring back, so that nobody is told to give the table up. */
     public @Nullable Loss survey(TableName name, Check check) {
+        Loss loss = find(name, check);
+        if (loss != null && Hold.followsForcedStart(catalog) && loss.isOnlyOfRuns()) {
+            throw ErrorCode.UNAVAILABLE.because("The table's edits are being rebuilt after a forced start. Try again.");
+        }
+        return loss;
+    }
+
+    private @Nullable Loss find(TableName name, Check check) {
         Versioned<Pointer> before = latest(name);
         Table table = read(before);
         Set<FileRef> lost = table == null ? Set.of() : lostAmong(table.files(), check);

@@ -48,7 +48,7 @@ public final class Revocations {
     /** Before the first barrier, the least revision at which another node has vouched for a token. */
     private long vouchedRevision = Long.MAX_VALUE;
 
-    private volatile Runnable onNews = () -> {};
+    private Runnable onChange = () -> {};
     private int turn;
 
     public Revocations(Scheduler scheduler, Catalog catalog, Members members, Calls calls) {
@@ -65,7 +65,9 @@ public final class Revocations {
                     .toList());
         });
         Tasks.repeat(scheduler, "revocations", PAUSE_MILLIS, () -> {
-            heard.removeIf(this::isInMirror);
+            if (heard.removeIf(this::isInMirror)) {
+                onChange.run();
+            }
             if (catalog.servesLookups() ? catalog.silentMillis() > SILENCE_MILLIS : vouchedRevision < Long.MAX_VALUE) {
                 compareWith(nextPeers(), _ -> {});
             }
@@ -83,10 +85,10 @@ public final class Revocations {
         scheduler.await(compareWith(nodes(), _ -> {}));
     }
 
-    /** Takes another node's word that these have ended. */
+    /** Takes another node's word that these have ended. Tasks only. */
     public void hear(List<String> ids) {
         if (heard.addAll(ids)) {
-            onNews.run();
+            onChange.run();
         }
     }
 
@@ -95,9 +97,9 @@ public final class Revocations {
         return List.copyOf(heard);
     }
 
-    /** The one listener runs on any thread, before this node confirms a revocation that its mirror lacks. */
-    public void onNews(Runnable listener) {
-        onNews = listener;
+    /** The one listener runs in a task, also before this node confirms a revocation that its mirror lacks. */
+    public void onChange(Runnable listener) {
+        onChange = listener;
     }
 
     /** Any thread. Ask this before the mirror, to which an id moves from here. */
@@ -118,11 +120,12 @@ public final class Revocations {
                 new CompareRevoked(catalog.servesLookups() ? catalog.revision() : vouchedRevision, List.copyOf(heard));
         return CompletableFuture.allOf(nodes.stream()
                 .map(node -> calls.send(node, mine, ANSWER_MILLIS)
-                        .thenAccept(theirs -> {
+                        .thenCompose(theirs -> scheduler.spawn(() -> {
                             hear(theirs.tokens());
                             confirmed.accept(node);
-                        })
-                        .exceptionally(_ -> null))
+                            return true;
+                        }))
+                        .exceptionally(_ -> false))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param createdMillis null for a token of release 0.1.0
  * @param revokedMillis null also where an earlier release revoked it
  * @param seconds as in its {@link TokenOrder}
- * @param suspended true from a recovery until the operator resumes it, since the backup may predate its revocation
+ * @param suspended true from a recovery or a forced start until the operator resumes it, since the map may predate its revocation
  * @param keepsIssued for a revoked manager, whether the tokens that it made stay. Null if 0.3.0 revoked it: they then stay for good
  */
 public record Token(

@@ -181,7 +181,8 @@ public final class Tokens {
             // Another node has vouched for it.
             return !grant.hasExpired(scheduler.wallMillis());
         }
-        return known == null ? grant.madeBy() == null : known.works(node);
+        // A borrowed map may be older than the token. One that has passed a barrier has lost it.
+        return known == null ? grant.madeBy() == null && !catalog.hasSynced() : known.works(node);
     }
 
     /** For a request that has waited since its token was recognised; any thread. */
@@ -230,7 +231,7 @@ public final class Tokens {
         if (grant == null) {
             throw ErrorCode.UNAUTHORIZED.because(
                     isSuspended(token)
-                            ? "The token is suspended, since the cluster was recovered from a backup."
+                            ? "The token is suspended, since the cluster was recovered from a backup or forced to start."
                                     + " Ask the operator to run `almanac token resume`."
                             : "The token is unknown, revoked or expired. Send a valid one as a Bearer token.");
         }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class WatermarkTest {
 
     private final FakeProof proof = new FakeProof();
-    private final Watermark watermark = Watermark.blank().next(proof, 7, 8, 0, 0);
+    private final Watermark watermark = Watermark.blank().next(proof, 7, 8, 0, 0, List.of());
 
     @Test
     void reachesBackAsFarAsItsLogsHold() {

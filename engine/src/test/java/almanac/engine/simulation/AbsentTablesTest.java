@@ -101,7 +101,7 @@ class AbsentTablesTest {
             scene.network.cut(Network.POINTER, id);
             long startMillis = scene.cluster.world.nowMillis();
             for (int name = 0; name < 20; name++) {
-                assertAbsent(scene, node, new TableName(TABLE.tenant(), "new" + name), false);
+                assertAbsent(scene, node, new TableName(TABLE.tenant(), "new" + name), true);
             }
             assertThat(scene.cluster.world.nowMillis() - startMillis).isLessThan(2000);
 
@@ -138,7 +138,7 @@ class AbsentTablesTest {
         return scene.outside.await(node.serve(engine -> Readers.lookUp(engine, lookup)));
     }
 
-    private static void assertAbsent(Scene scene, Machine node, TableName table, boolean stale) {
+    static void assertAbsent(Scene scene, Machine node, TableName table, boolean stale) {
         Problem problem = catchThrowableOfType(AlmanacException.class, () -> lookUp(scene, node, table, 0))
                 .problem();
         assertThat(problem.code()).isEqualTo(ErrorCode.TABLE_NOT_FOUND);

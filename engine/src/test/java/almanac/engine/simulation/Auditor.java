@@ -112,6 +112,10 @@ final class Auditor {
         stopped = true;
     }
 
+    boolean hasStopped() {
+        return stopped;
+    }
+
     List<Ledger> ledgers() {
         return List.copyOf(ledgers.values());
     }

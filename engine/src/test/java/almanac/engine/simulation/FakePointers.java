@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Shares;
+import almanac.engine.maintain.ForcedStart;
 import almanac.engine.port.PointerStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,11 +27,14 @@ final class FakePointers {
     private final World world;
     private final Network network;
     private final NavigableMap<String, PointerStore.Change> map = new TreeMap<>();
-    private final Shares shares = new Shares(map::get);
     private final List<List<Shares.Notice>> log = new ArrayList<>();
     private final List<Long> appliedMillis = new ArrayList<>();
     private final List<Consumer<List<PointerStore.Change>>> watchers = new ArrayList<>();
     private List<Runnable> polls = new ArrayList<>();
+    private Shares shares = new Shares(map::get);
+
+    /** A mirror from before this revision gets the whole map. */
+    private long eraStart = 1;
 
     FakePointers(World world, Network network) {
         this.world = world;
@@ -52,6 +56,24 @@ final class FakePointers {
 
     long revision() {
         return log.size();
+    }
+
+    /** What a copy of a pointer node's disk would hold. */
+    List<PointerStore.Change> records() {
+        return List.copyOf(map.values());
+    }
+
+    /** Goes on from an earlier map, as after {@code cluster force}. Nodes keep running, and no watcher is told. */
+    void force(List<PointerStore.Change> earlier) {
+        log.add(List.of());
+        appliedMillis.add(world.nowMillis());
+        eraStart = revision();
+        map.clear();
+        shares = new Shares(map::get);
+        ForcedStart.mapAfter(new PointerStore.Changes(eraStart, true, earlier), world.nowMillis())
+                .changes()
+                .forEach(record -> map.put(record.key(), record));
+        map.values().forEach(shares::load);
     }
 
     /** The last moment at which a revision was the latest. */
@@ -160,7 +182,7 @@ final class FakePointers {
     }
 
     private PointerStore.Changes changesAfter(long after, String holder) {
-        if (after == 0 || world.dice.chance(network.weather.feed())) {
+        if (after < eraStart || world.dice.chance(network.weather.feed())) {
             List<PointerStore.Change> all = List.copyOf(map.values());
             return new PointerStore.Changes(
                     revision(), true, holder == null ? all : Shares.divide(all).apply(holder));

@@ -421,7 +421,7 @@ class FloorsTest {
                 .forEach(scene::isolate);
     }
 
-    private static long versionFrom(Scene scene, Machine asked, TableName table, long minVersion) {
+    static long versionFrom(Scene scene, Machine asked, TableName table, long minVersion) {
         Lookups.Lookup lookup = new Lookups.Lookup(table, Keys.of(List.of("k0")), minVersion, 2000);
         return scene.outside
                 .await(asked.serve(engine -> Readers.lookUp(engine, lookup)))

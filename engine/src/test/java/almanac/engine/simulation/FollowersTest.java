@@ -403,7 +403,7 @@ class FollowersTest {
         return follower;
     }
 
-    private static Listener follower(Scene scene, String node) {
+    static Listener follower(Scene scene, String node) {
         Listener follower = new Listener(scene.auditor, scene.cluster.world);
         follow(scene, follower, node);
         return follower;

@@ -210,6 +210,9 @@ final class Listener {
     }
 
     private void checkCurrent(String name, long millis) {
+        if (auditor.hasStopped()) {
+            return;
+        }
         if (name.endsWith("/*")) {
             for (Ledger ledger : auditor.ledgers()) {
                 boolean isListed = listed.contains(ledger.name.table());

@@ -2,6 +2,7 @@ package almanac.engine.simulation;
 
 import almanac.engine.Engine;
 import almanac.engine.cluster.Member;
+import almanac.engine.cluster.RemoteZones;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Levels;
 import almanac.engine.core.Role;
@@ -30,6 +31,8 @@ final class Machine {
     /** As its own cluster.json has it. */
     Member member;
 
+    RemoteZones remote;
+
     final NavigableMap<String, byte[]> files = new TreeMap<>();
 
     /** A new one stands for a reboot, or another host. */
@@ -57,6 +60,7 @@ final class Machine {
     Machine(Cluster cluster, Member member) {
         this.cluster = cluster;
         this.member = member;
+        this.remote = cluster.remote;
         this.id = member.id();
         this.role = member.roles().getFirst();
     }
@@ -70,11 +74,11 @@ final class Machine {
         Node node = Node.of(
                 id,
                 cluster.members,
-                cluster.remote,
+                remote,
                 cluster.settings,
                 started,
                 store,
-                cluster.pointers.portOf(started, role == Role.SERVE && !cluster.remote.has(member.zone()) ? id : null),
+                cluster.pointers.portOf(started, role == Role.SERVE && !remote.has(member.zone()) ? id : null),
                 peers);
         life = started;
         FakeDisk before = disk;

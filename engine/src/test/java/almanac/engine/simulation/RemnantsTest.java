@@ -105,7 +105,7 @@ class RemnantsTest {
     }
 
     /** Returns each version's rows. Keys come again, so that merges lose entries. */
-    private static Map<Long, List<String>> edit(Scene scene, int edits) {
+    static Map<Long, List<String>> edit(Scene scene, int edits) {
         scene.replace("", file(5, "0"));
         Map<Long, List<String>> versions = new TreeMap<>();
         Random random = new Random(1);

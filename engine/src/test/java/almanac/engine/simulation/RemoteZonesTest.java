@@ -9,15 +9,20 @@ import static almanac.engine.simulation.ShardLookupsTest.sharding;
 import static almanac.engine.simulation.ShardLookupsTest.valuesOf;
 import static almanac.engine.simulation.ShardedFileTest.createInShards;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.cluster.Member;
 import almanac.engine.cluster.RemoteZones;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Problem;
 import almanac.engine.core.Role;
+import almanac.engine.core.TableName;
 import almanac.engine.lookup.Answer;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +34,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The zone {@code far} has three serving nodes, 80 ms from all else. */
@@ -276,6 +282,67 @@ class RemoteZonesTest {
 
             assertRefused(ErrorCode.UNAVAILABLE, () -> lookup(scene, holder, 0, keys(0, 1)));
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1, true", "false, 1, false", "true, 0, true"})
+    void runWithoutTheProofOfARemoteOneAnswersNothingWhileThatMayComeBack(
+            boolean isRemote, int machine, boolean hasMap) {
+        withTable(1, scene -> {
+            Machine holder = farHolder(scene);
+            cut(scene);
+            scene.outside.sleep(5000);
+            long version = scene.put("k0", "a=edited");
+            holder.crash();
+
+            holder.proof = new FakeProof();
+            holder.proof.machine = machine;
+            holder.remote = isRemote ? Cluster.FAR : RemoteZones.NONE;
+            scene.reconnect(holder);
+            if (!hasMap) {
+                scene.network.cut(holder.id, Network.POINTER);
+            }
+            holder.start();
+
+            for (long startMillis = scene.cluster.world.nowMillis();
+                    scene.cluster.world.nowMillis() < startMillis + 55_000; ) {
+                assertRefused(ErrorCode.UNAVAILABLE, () -> lookup(scene, holder, 0, keys(0, 1)));
+                scene.outside.sleep(3000);
+            }
+            scene.reconnect(holder);
+            scene.cluster.within(15_000, "it is ready", () -> holder.engine.isReady());
+            assertThat(lookup(scene, holder, 0, keys(0, 1)).version()).isEqualTo(version);
+        });
+    }
+
+    @Test
+    void tableThatIsMadeDuringACutIsNeverCalledMissingWithoutTheLabel() {
+        withTable(1, scene -> {
+            Problem problem = lookUpATableThatIsMadeDuringACut(scene);
+
+            assertThat(problem.code() == ErrorCode.UNAVAILABLE
+                            || problem.details().get("stale").equals(true))
+                    .isTrue();
+        });
+    }
+
+    @Test
+    @KnownBug("table-not-found-in-a-cut")
+    void tableThatIsMadeDuringACutIsNotCalledMissing() {
+        withTable(
+                1,
+                scene -> assertThat(lookUpATableThatIsMadeDuringACut(scene).code())
+                        .isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
+    private static Problem lookUpATableThatIsMadeDuringACut(Scene scene) {
+        Machine asked = farHolder(scene);
+        AbsentTablesTest.assertAbsent(scene, asked, new TableName("acme", "never"), false);
+        cut(scene);
+        TableName late = new TableName("acme", "late");
+        scene.send(scene.upload(late, "", file(1, "1")));
+        return catchThrowableOfType(AlmanacException.class, () -> FloorsTest.versionFrom(scene, asked, late, 0))
+                .problem();
     }
 
     @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Transaction;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limit;
@@ -22,6 +23,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RevocationsTest {
     private static final List<Edit> PATCH = List.of(Edit.of(Edit.Op.PATCH, "k0", Map.of("a", "2")));
@@ -180,6 +183,69 @@ class RevocationsTest {
             scene.cluster.within(
                     1000, "the far node hears", () -> far.engine.tokens().recognize(token.token()) == null);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"serve-1, false", "serve-1, true", "commit-1, false", "commit-1, true"})
+    void nodeThatHasConfirmedARevocationKeepsItAcrossARestartAmongNodesThatMissedIt(String id, boolean isInItsMirror) {
+        Scene.small(scene -> {
+            Tokens.Issued token = issue(scene);
+            Machine asked = scene.cluster.machine(id);
+            Machine behind = leaveBehind(scene);
+            if (!isInItsMirror) {
+                scene.network.cut(id, Network.POINTER);
+                scene.outside.sleep(1000);
+            }
+            assertThat(revoke(scene, token)).containsExactly(behind.id);
+            scene.outside.sleep(1000);
+
+            asked.crash();
+            scene.isolate(asked);
+            link(scene, asked.id, behind.id);
+            link(scene, Network.STORE, behind.id);
+            asked.start();
+            scene.outside.sleep(10_000);
+
+            assertIsTurnedAway(scene, asked, token);
+        });
+    }
+
+    @Test
+    void nodeThatHasRebootedTakesNoTokenOnTheWordOfOneThatMissedItsRevocation() {
+        Scene.small(scene -> {
+            Tokens.Issued token = issue(scene);
+            Machine asked = scene.cluster.machine("commit-1");
+            Machine behind = leaveBehind(scene);
+            revoke(scene, token);
+
+            asked.crash();
+            asked.proof = new FakeProof();
+            scene.network.cut(asked.id, Network.POINTER);
+            link(scene, asked.id, behind.id);
+            asked.start();
+            scene.outside.sleep(2500);
+
+            assertIsTurnedAway(scene, asked, token);
+        });
+    }
+
+    private static void assertIsTurnedAway(Scene scene, Machine asked, Tokens.Issued token) {
+        assertThatThrownBy(() -> scene.outside.await(
+                        asked.serve(engine -> engine.elders().authenticate(token.token()))))
+                .isInstanceOf(AlmanacException.class);
+    }
+
+    /** A node with the whole map, which hears of nothing from now on. */
+    private static Machine leaveBehind(Scene scene) {
+        Machine behind = scene.cluster.machine("build-2");
+        scene.isolate(behind);
+        scene.outside.sleep(1000);
+        return behind;
+    }
+
+    private static void link(Scene scene, String one, String other) {
+        scene.network.mend(one, other);
+        scene.network.mend(other, one);
     }
 
     @Test
@@ -379,7 +445,7 @@ class RevocationsTest {
         return scene.call(engine -> engine.tokens().issue(maker, order, key, "salt"));
     }
 
-    private static Tokens.Issued issue(Scene scene) {
+    static Tokens.Issued issue(Scene scene) {
         Tokens.Issued token = scene.call(engine ->
                 engine.tokens().issue(Grant.ADMIN, new TokenOrder(TABLE.tenant(), Grant.Access.WRITE), "key", "salt"));
         scene.outside.sleep(500);
@@ -395,7 +461,7 @@ class RevocationsTest {
         return scene.call(engine -> engine.tokens().revoke(Grant.ADMIN, TABLE.tenant(), id, keepIssued));
     }
 
-    private static boolean works(Machine machine, Tokens.Issued token) {
+    static boolean works(Machine machine, Tokens.Issued token) {
         return machine.engine.tokens().recognize(token.token()) != null;
     }
 }

@@ -3,9 +3,9 @@ package almanac.server.pointer;
 import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Membership;
-import almanac.engine.catalog.Recovered;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Levels;
+import almanac.engine.maintain.ForcedStart;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.FirstMembership;
@@ -17,9 +17,7 @@ import almanac.server.identity.Witness;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -87,16 +85,7 @@ final class EraGuard implements NodeIdentity.Member {
         Identity.Era next =
                 new Identity.Era(first.era(), first.groupId(), log.map().revision(), forced);
         Changes map = with(identity.then(next), members, log.map(), findings.outdated(), revision + step);
-        return Optional.of(new Image(first, forced ? withLostVersions(map) : map));
-    }
-
-    /** The writes that the map lacks had versions, which clients may still hold. */
-    private static Changes withLostVersions(Changes map) {
-        Map<String, Change> records = new LinkedHashMap<>();
-        map.changes().forEach(change -> records.put(change.key(), change));
-        Recovered.ofForcedStart(map, map.revision(), System.currentTimeMillis())
-                .forEach(change -> records.put(change.key(), change));
-        return new Changes(map.revision(), true, List.copyOf(records.values()));
+        return Optional.of(new Image(first, forced ? ForcedStart.mapAfter(map, System.currentTimeMillis()) : map));
     }
 
     /** The new revision makes every mirror load the whole map, and so check it. */

@@ -2,6 +2,7 @@ package almanac.server.pointer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.Level;
 import almanac.engine.catalog.LostVersions;
@@ -347,6 +348,7 @@ final class PointerGroup implements AutoCloseable {
         Map<String, String> values = read();
         Objects.requireNonNull(values.remove(Recovered.FAMILY.key("")));
         Objects.requireNonNull(values.remove(LostVersions.FAMILY.key(LostVersions.OTHER_TABLES)));
+        Objects.requireNonNull(values.remove(Hold.FAMILY.key(Hold.FORCED_START)));
         return values;
     }
 

@@ -1,0 +1,180 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.catalog.Hold;
+import almanac.engine.catalog.Recovered;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
+import almanac.engine.history.Remnant;
+import almanac.engine.port.PointerStore.Change;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.Tokens;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A forced start from an older map, among nodes that keep running, loses only the writes that this map lacks. */
+class OlderMapTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void editsOutlastTheLossOfTheMergesThatReplacedTheirRuns(boolean areRunsDeleted) {
+        Scene.largeForADay(scene -> {
+            Map<Long, List<String>> versions = RemnantsTest.edit(scene, 30);
+            List<String> rows = scene.rows();
+            List<Change> older = mapAtRest(scene);
+            List<String> runs = runObjects(scene);
+            editUntilRunsAreReplaced(scene);
+            if (areRunsDeleted) {
+                awaitDeletionOfSome(scene, runs);
+            }
+
+            force(scene, older);
+            awaitVisits(scene);
+
+            assertThat(scene.rows()).isEqualTo(rows);
+            versions.forEach((version, then) -> assertThat(Scene.lines(scene.outside.await(scene.export(version, 0))))
+                    .as("version %d", version)
+                    .isEqualTo(then));
+            scene.passHours(12);
+            long late = scene.put("zz", "a=after");
+            List<String> lateRows = scene.rows();
+            assertThat(lateRows).containsAll(rows).hasSize(rows.size() + 1);
+            editUntilRunsAreReplaced(scene);
+            scene.passHours(20);
+            assertThat(Scene.lines(scene.outside.await(scene.export(late, 0)))).isEqualTo(lateRows);
+        });
+    }
+
+    @Test
+    void tableIsNeitherCalledDamagedNorSweptWhileItWaitsForItsVisit() {
+        Scene.largeForADay(scene -> {
+            RemnantsTest.edit(scene, 30);
+            List<String> rows = scene.rows();
+            List<Change> older = mapAtRest(scene);
+            List<String> runs = runObjects(scene);
+            editUntilRunsAreReplaced(scene);
+            awaitDeletionOfSome(scene, runs);
+            scene.cluster.with(Role.COMMIT).forEach(Machine::crash);
+
+            force(scene, older);
+            assertRefused(ErrorCode.UNAVAILABLE, scene::rows);
+            scene.passHours(30);
+            scene.cluster.with(Role.COMMIT).forEach(Machine::start);
+            awaitVisits(scene);
+
+            assertThat(scene.rows()).isEqualTo(rows);
+        });
+    }
+
+    @Test
+    void everyNodeThatHasGivenALostVersionAnswersAgainWithoutAWrite() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "kept"));
+            List<Change> older = mapAtRest(scene);
+            long lost = scene.put("k0", "a=lost");
+            scene.cluster.machines.forEach(machine -> FloorsTest.versionFrom(scene, machine, TABLE, lost));
+
+            force(scene, older);
+            awaitVisits(scene);
+
+            for (Machine machine : scene.cluster.machines) {
+                assertThat(FloorsTest.versionFrom(scene, machine, TABLE, 0)).isGreaterThan(Recovered.LEAST_JUMP);
+                assertRefused(ErrorCode.VERSION_EXPIRED, () -> FloorsTest.versionFrom(scene, machine, TABLE, lost));
+            }
+            assertThat(scene.rows()).containsExactly("k0,kept");
+        });
+    }
+
+    @Test
+    void noFollowerIsSentALostVersionEvenBeforeTheTableHasJumped() {
+        Scene.small(scene -> {
+            long kept = scene.replace("", file(1, "kept")).version();
+            List<Change> older = mapAtRest(scene);
+            scene.put("k0", "a=lost");
+            Listener earlier = FollowersTest.follower(scene, "serve-1");
+            scene.cluster.with(Role.BUILD).forEach(Machine::crash);
+
+            force(scene, older);
+
+            assertThat(earlier.following).isEmpty();
+            assertThat(FollowersTest.follower(scene, "serve-1").held(TABLE.toString()).version)
+                    .isEqualTo(kept);
+        });
+    }
+
+    @Test
+    void tokenWhoseRevocationMayBeLostWorksOnlyOnceItIsResumed() {
+        Scene.small(scene -> {
+            Tokens.Issued token = RevocationsTest.issue(scene);
+            List<Change> older = mapAtRest(scene);
+            RevocationsTest.revoke(scene, token);
+            scene.outside.sleep(1000);
+
+            force(scene, older);
+
+            assertThat(scene.cluster.machines).noneMatch(machine -> RevocationsTest.works(machine, token));
+            int resumed = scene.call(engine -> engine.tokens().resume(Grant.ADMIN, null));
+            assertThat(resumed).isOne();
+            assertThat(RevocationsTest.works(scene.front, token)).isTrue();
+        });
+    }
+
+    @Test
+    void connectionLosesATokenWhoseMakingWasLost() {
+        Scene.small(scene -> {
+            List<Change> older = mapAtRest(scene);
+            Tokens tokens = scene.cluster.machine("serve-1").engine.tokens();
+            Grant connected = tokens.recognize(RevocationsTest.issue(scene).token());
+
+            force(scene, older);
+
+            assertThat(tokens.stillHolds(connected)).isFalse();
+        });
+    }
+
+    private static List<Change> mapAtRest(Scene scene) {
+        scene.outside.sleep(2000);
+        return scene.cluster.pointers.records();
+    }
+
+    private static void editUntilRunsAreReplaced(Scene scene) {
+        IntStream.range(0, 90).forEach(row -> scene.put("k" + row, "a=later"));
+        scene.outside.sleep(2000);
+    }
+
+    private static List<String> runObjects(Scene scene) {
+        return scene.snapshot().edits().stream()
+                .flatMap(run -> Remnant.objectsOf(run).stream())
+                .map(ObjectNames::of)
+                .toList();
+    }
+
+    private static void awaitDeletionOfSome(Scene scene, List<String> runs) {
+        assertThat(runs).isNotEmpty();
+        scene.cluster.within(
+                5 * scene.cluster.settings.cleaningMillis(),
+                "a replaced run goes",
+                () -> !scene.cluster.objects.names("run/").containsAll(runs));
+    }
+
+    private static void force(Scene scene, List<Change> older) {
+        scene.auditor.stop();
+        scene.cluster.pointers.force(older);
+        scene.outside.sleep(2000);
+    }
+
+    private static void awaitVisits(Scene scene) {
+        scene.cluster.within(
+                60_000,
+                "every table is visited",
+                () -> scene.cluster.pointers.get(Hold.FAMILY, Hold.FORCED_START) == null);
+    }
+}
