@@ -163,6 +163,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Members in the map, and replacing lost nodes](members.md)
 - [Proof that a disk isn't old](proof.md)
 - [Answering after a restart in an outage](restart-in-outage.md)
+- [Going on after a forced start](forced-start.md)
 - [Slow is a fault, and starting without a map](slow-nodes.md)
 - [Outages that fed themselves](outages.md)
 - [Starting sooner](start-up.md)

@@ -83,7 +83,7 @@ Both waits last for as long as a cut does. Nodes without the pointer service use
 | Trust the proof in `/dev/shm` | A node that ran elsewhere and came back with its old disk would go back in versions |
 | A new run tells the zone's other nodes | A reboot would wait for a dead neighbour, and a zone of one has no witness |
 | Refuse to run on another machine | No clock is needed, but a scheduler could never move a node |
-| **A run on another machine answers nothing for a minute, and a process that starts within a minute of the last needs no witness** | Chosen. In so short a gap, no other run can have answered. The clock is one kernel's monotonic one. A reboot of the same machine waits for nothing |
+| **A run on another machine answers nothing for a minute, and a process that starts within a minute of the last needs no witness** | Chosen. In so short a gap, no other run can have answered. The clock is one kernel's monotonic one. A reboot of the same machine at first waited for nothing, and [now waits too](bugs/remote-run-judged-by-its-successor.md) |
 
 It assumes that a node's earlier process has ended before the next starts elsewhere. If it hasn't, it is a cut-off copy that goes on answering, as is allowed already.
 The map is saved on the disk after a second of silence, under a random name that only the proof has, with the revocations that other nodes have told of. The token lease goes on across the restart.

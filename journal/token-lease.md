@@ -34,7 +34,7 @@ It passes a barrier, or borrows a map, or takes another node's word for a token.
 It lists every member that didn't answer the announcement within 500 ms, so a dead or merely slow node is listed too. Two readings were open:
 
 - A node stays listed after its lease must have ended. Taking it off would rest on two clocks, and would be wrong for all-tenant tokens.
-- A node that has heard counts as confirmed even if its mirror has stopped. It holds that news in memory. If it then restarts among nodes that all missed it, it answers again until the lender's lease ends. Counting only mirrors would list every node that is 100 ms behind.
+- A node that has heard counts as confirmed even if its mirror has stopped. It held that news only in memory, [which was a bug](bugs/revoked-token-returns.md). Counting only mirrors would list every node that is 100 ms behind.
 
 A tenant's deletion announces all of its revoked tokens, so that a repeat also covers those that were revoked earlier.
 
