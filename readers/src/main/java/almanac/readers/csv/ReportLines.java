@@ -52,6 +52,9 @@ final class ReportLines {
     /** The lines above the header that would pass for rows. */
     private final byte[][] titles;
 
+    /** The line that adds up a short file, or empty. */
+    private final byte[] sums;
+
     private final String headerEnd;
     /** Otherwise the client gave the names. */
     private final boolean isInFile;
@@ -78,6 +81,7 @@ final class ReportLines {
             TopRow header,
             List<String> names,
             String underline,
+            String sums,
             List<String> titles,
             boolean hasHint,
             boolean isUnlikeRows,
@@ -88,6 +92,7 @@ final class ReportLines {
         this.header = header.content().getBytes(UTF_8);
         headerEnd = header.text().length() == this.header.length + 2 ? "\r\n" : "\n";
         this.underline = underline.getBytes(UTF_8);
+        this.sums = sums.getBytes(UTF_8);
         keeps = Boolean.FALSE.equals(skip);
         isToldToSkip = Boolean.TRUE.equals(skip);
         skips = skip != null ? skip : names.size() > 1;
@@ -101,9 +106,9 @@ final class ReportLines {
         starts = lines.stream()
                 .mapToLong(line -> Words.get(Arrays.copyOf(line, Long.BYTES), 0))
                 .toArray();
-        // With an underline, every row is looked at.
+        // With an underline or sums, every row is looked at.
         masks = lines.stream()
-                .mapToLong(line -> !underline.isEmpty()
+                .mapToLong(line -> !underline.isEmpty() || !sums.isEmpty()
                         ? 0
                         : -1L >>> (Byte.SIZE * (Long.BYTES - Math.min(Long.BYTES, line.length))))
                 .toArray();
@@ -152,7 +157,7 @@ final class ReportLines {
         return startsWith(cell, 0, cell.length, MARK)
                 || startsLikeHint(Words.get(Arrays.copyOf(cell, Long.BYTES), 0))
                 || isMarks(cell)
-                || Totals.isLabel(cell)
+                || Totals.mayBeLabel(cell)
                 || (likeFooter && isFooter(Slice.of(cell)));
     }
 
@@ -277,7 +282,9 @@ final class ReportLines {
 
     /** Whether the record at {@code at} is a row of totals. Throws unless the client chose to skip such lines. */
     boolean skipsTotalsAt(byte[] text, int at, int end, byte separator, int line) {
-        boolean found = !keeps && Totals.isAt(text, at, end, separator, header[0] == '"');
+        boolean found = !keeps
+                && (Totals.isAt(text, at, end, separator, header[0] == '"')
+                        || (sums.length > 0 && isLine(text, at, end, sums)));
         if (found && !isToldToSkip) {
             throw new CsvFault(line, "the row looks like a report's totals." + CURE);
         }

@@ -17,6 +17,9 @@ final class Sample {
     /** Not what stands for a missing value. */
     private static final Pattern NAME = Pattern.compile("(?i)(?!(na|nan|null|none|unknown)$)\\p{L}[\\p{L}_ ]*");
 
+    private static final Pattern USUAL_NAME =
+            Pattern.compile("(?i)(host|user)?_?name|host|id|key|sku|ip|(ip[ _])?address|cidr|domain|url|e-?mail");
+
     private record Row(TopRow source, List<Cell> cells) {}
 
     private final TopRow header;
@@ -238,6 +241,36 @@ final class Sample {
 
     static boolean isYear(String name) {
         return YEAR.matcher(name).matches();
+    }
+
+    /** The line of totals that ends a short file, though its label might be a key. Empty if there is none. */
+    String lineOfSums() {
+        return Totals.endWithSums(
+                        rows.stream().map(Row::cells).toList(), names.getFirst().quoted())
+                ? rows.getLast().source().content()
+                : "";
+    }
+
+    /** A list's first line may be a title if it reads like one, and only the next is a usual name of a column. */
+    @Nullable
+    CsvFault titleAsHeader() {
+        List<Cell> below = filledBelow(0);
+        String first = names.getFirst().text();
+        boolean isDoubtful = names.size() == 1
+                && below.size() > 1
+                && (first.contains(" ") || Character.isUpperCase(first.codePointAt(0)))
+                && !USUAL_NAME.matcher(first).matches()
+                && USUAL_NAME.matcher(below.getFirst().text()).matches()
+                && below.stream()
+                        .skip(1)
+                        .noneMatch(cell -> USUAL_NAME.matcher(cell.text()).matches());
+        if (!isDoubtful) {
+            return null;
+        }
+        TopRow second = rows.getFirst().source();
+        return second.fault(Problem.quote(below.getFirst().text()) + " looks like the header. If line " + header.line()
+                + " is a title, pass skip_lines=" + (second.line() - 1) + ". If it names the column, pass skip_lines="
+                + (header.line() - 1) + ".");
     }
 
     /** A spreadsheet that took a file for one column saves each line in quotes. */

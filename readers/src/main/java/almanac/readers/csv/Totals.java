@@ -1,7 +1,11 @@
 package almanac.readers.csv;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Recognises a report's row of totals: a label with a capital, and then nothing but amounts and empty cells. */
 final class Totals {
@@ -9,6 +13,12 @@ final class Totals {
     private static final Pattern LABEL =
             Pattern.compile("(?=[TGS])(?!SUM *$)(?i:(grand |sub-?)?totals?|sum|summe|gesamt(summe)?) ?:? *");
 
+    /** These may as well be keys, so they count only if their row adds up those above it. */
+    private static final Pattern DOUBTFUL_LABEL = Pattern.compile(
+            "(?is)((grand |sub-?)?total[es]?|totaal|totaux|totalt|sum|summe|summa|suma|somme|gesamt|overall|all|итого|合计|合計)([ :].*)?",
+            Pattern.UNICODE_CASE);
+
+    private static final Pattern FIGURE = Pattern.compile("-?\\d{1,18}(\\.\\d{1,18})?");
     private static final Pattern AMOUNT = Pattern.compile("\\P{L}*\\d\\P{L}*");
     private static final int LONGEST_LABEL = 40;
     private static final int LONGEST_LINE = 2000;
@@ -20,6 +30,9 @@ final class Totals {
     private static final int GES = 0x736567;
     private static final int SUB = 0x627573;
     private static final int SUM = 0x6d7573;
+    private static final int SOM = 0x6d6f73;
+    private static final int OVE = 0x65766f;
+    private static final int ALL = 0x6c6c61;
 
     private Totals() {}
 
@@ -33,15 +46,65 @@ final class Totals {
         if (!mayStartWith((byte) unquoted)) {
             return false;
         }
-        int letters = ((int) unquoted & 0xffffff) | 0x202020;
+        return isStartOfLabel(((int) unquoted & 0xffffff) | 0x202020);
+    }
+
+    /** Whether a row that starts with this cell, unquoted, might be taken for totals. */
+    static boolean mayBeLabel(byte[] cell) {
+        return cell.length > 2
+                && cell.length <= LONGEST_LABEL
+                && mayStartDoubtful(cell)
+                && isAnyLabel(new String(cell, UTF_8));
+    }
+
+    /** Rules out most keys of an export without making a string. */
+    private static boolean mayStartDoubtful(byte[] cell) {
+        int letters = (cell[0] & 0xff) | (cell[1] & 0xff) << 8 | (cell[2] & 0xff) << 16 | 0x202020;
+        return cell[0] < 0 || isStartOfLabel(letters) || letters == SOM || letters == OVE || letters == ALL;
+    }
+
+    private static boolean isStartOfLabel(int letters) {
         return letters == TOT || letters == GRA || letters == GES || letters == SUB || letters == SUM;
     }
 
-    static boolean isLabel(byte[] cell) {
-        return cell.length > 0
-                && cell.length <= LONGEST_LABEL
-                && mayStartWith(cell[0])
-                && LABEL.matcher(Slice.of(cell).latin1()).matches();
+    private static boolean isAnyLabel(String cell) {
+        return cell.getBytes(UTF_8).length <= LONGEST_LABEL
+                && (LABEL.matcher(cell).matches()
+                        || DOUBTFUL_LABEL.matcher(cell).matches());
+    }
+
+    /** Whether the last of a file's rows has any kind of label, and then only the sums of at least two rows above it. */
+    static boolean endWithSums(List<List<Cell>> rows, boolean quotesAll) {
+        if (rows.size() < 3) {
+            return false;
+        }
+        List<Cell> last = rows.getLast();
+        if ((last.getFirst().quoted() && !quotesAll)
+                || !isAnyLabel(last.getFirst().text())) {
+            return false;
+        }
+        boolean hasSum = false;
+        for (int column = 1; column < last.size(); column++) {
+            if (last.get(column).text().isBlank()) {
+                continue;
+            }
+            BigDecimal sum = BigDecimal.ZERO;
+            for (List<Cell> row : rows.subList(0, rows.size() - 1)) {
+                BigDecimal figure = column < row.size() ? figureOf(row.get(column)) : null;
+                sum = figure == null ? sum : sum.add(figure);
+            }
+            BigDecimal stated = figureOf(last.get(column));
+            if (stated == null || stated.compareTo(sum) != 0) {
+                return false;
+            }
+            hasSum |= sum.signum() != 0;
+        }
+        return hasSum;
+    }
+
+    private static @Nullable BigDecimal figureOf(Cell cell) {
+        String text = cell.text().strip().replace(',', '.');
+        return FIGURE.matcher(text).matches() ? new BigDecimal(text) : null;
     }
 
     /** @param quotesAll whether the header has quotes too, so that they don't make the label a value */

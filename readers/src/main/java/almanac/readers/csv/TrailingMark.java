@@ -37,7 +37,7 @@ final class TrailingMark {
     /** What was held, which stays as it is until the next {@link #hold}. */
     Slice release() {
         Slice text = new Slice(held.array(), 0, held.size());
-        held.clear();
+        held.truncate(0);
         matched = 0;
         return text;
     }

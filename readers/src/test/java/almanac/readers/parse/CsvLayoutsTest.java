@@ -99,6 +99,10 @@ class CsvLayoutsTest {
                 "name,date-of-birth\nann,01-Feb-1990\nbob,03-Feb-1991\n",
                 "k,v\nTotal,oil\nTotalEnergies,3\ntotal,5\n",
                 "k\n(3 rows)\n---\nz\n",
+                "k,v,w\na,1,1\nb,2,1\ntotal,3,1\n",
+                "k,v\na,0\nb,0\nother,0\ntotal,0\n",
+                "Field\nid\nname\nprice\n",
+                "word\nname\nplace\n",
                 "k,v\na, 1\nb,2 \nc d,5 \"x\"\n",
                 "k,v\na,C:\\\nb,\\n\n",
                 "ORC,PAR1\nBZh9,x\n"
@@ -125,6 +129,16 @@ class CsvLayoutsTest {
                 arguments("k,v\na,v\n", 1, "comes again", "skip_lines=0", "k¦v/a¦v"),
                 arguments("cc,os\n--,--\nde,bsd\n", 2, "dashes", "report_lines=keep", "cc¦os/--¦--/de¦bsd"),
                 arguments("k,v\na,1\nb,2\nTotal,3\n", 4, "totals", "report_lines=skip", "k¦v/a¦1/b¦2"),
+                arguments("k,v\na,1\nb,2\nSUM,3\n", 4, "totals", "report_lines=skip", "k¦v/a¦1/b¦2"),
+                arguments("k,v\na,1\nb,2\nSUM,3\n", 4, "totals", "report_lines=keep", "k¦v/SUM¦3/a¦1/b¦2"),
+                arguments(
+                        "k;v;w\na;x;1,50\nb;y;2,25\nTotaal maart;;3,75",
+                        4,
+                        "totals",
+                        "report_lines=skip",
+                        "k¦v¦w/a¦x¦1,50/b¦y¦2,25"),
+                arguments("Staff\nname\nalice\nbob\n", 2, "title", "skip_lines=1", "name/alice/bob"),
+                arguments("Staff\nname\nalice\nbob\n", 2, "title", "skip_lines=0", "Staff/alice/bob/name"),
                 arguments("k,v\na,1\nTotal,3", 3, "totals", "report_lines=keep", "k¦v/Total¦3/a¦1"),
                 arguments(
                         "k;v;w\na;x;1\nSubtotal:;;1,00 €\nb;y;2\n",
@@ -535,8 +549,20 @@ class CsvLayoutsTest {
     @Test
     @KnownBug("report-lines-that-look-like-rows")
     void titleJustAboveTheHeaderOfAListOfWordsIsNotItsColumn() {
-        assertThat(read("Staff\nname\nalice\nbob\n".getBytes(UTF_8), "", 1000).rows())
+        assertThat(read("Staff\nsurname\nadams\nbaker\n".getBytes(UTF_8), "", 1000)
+                        .rows())
                 .hasSize(2);
+    }
+
+    /** Only a file's first rows are added up. */
+    @Test
+    @KnownBug("report-lines-that-look-like-rows")
+    void totalsWithAnUnusualLabelAreRefusedBelowManyRows() {
+        String rows =
+                IntStream.range(0, 100).mapToObj(row -> "h" + row + ",2\n").collect(Collectors.joining());
+
+        assertThat(refusal(() -> read(("host,cores\n" + rows + "SUM,200\n").getBytes(UTF_8), "", 1000)))
+                .hasMessageContaining("totals");
     }
 
     /** It is also a list of codes without a header. */
