@@ -28,6 +28,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What the history keeps, and what a bucket is asked](history-bytes.md)
 - [Kinds of key](kinds-of-key.md)
 - [Columns with ids](column-ids.md)
+- [A record of what merges went without](merge-omissions.md)
 - [Old files and new names](old-files-and-new-names.md)
 - [Which runs to merge](compaction.md)
 - [Deleting objects safely](cleaning.md)

@@ -1,7 +1,7 @@
 # An undo left cells of the file that it took back
 
 Names: undo-keeps-a-carried-cell
-State: open. The usual case is fixed, and three rare ones are left
+State: fixed
 
 ## Who found it
 
@@ -22,7 +22,7 @@ The undo is refused with `conflict` and `unfit_merges`, as in the other case, if
 
 Putting the returning file's cell into the row would have been kinder. But the returning edits are replayed over the rows in the merges' logs, and are stored relative to the last of them, so every logged row and every later round would have had to agree.
 
-## What is left
+## What 0.4.0 left
 
 Each case needs a merge that stays open across both an added column and the bad file. A model read the first two from the code, and another showed all three in scripted tests.
 
@@ -34,7 +34,7 @@ Each case needs a merge that stays open across both an added column and the bad 
 
 A purge was suspected of dropping the stamp too. It leaves no undo of an earlier upload, so it does no harm.
 
-## Why these are not fixed
+## Why 0.4.0 left them
 
 They were shown in the last hour before release 0.4.0, when its formats were settled. None of these options was built.
 
@@ -45,8 +45,17 @@ They were shown in the last hour before release 0.4.0, when its formats were set
 | Keep stamps with lacking columns, and refuse a replay over a merge whose base is older than a column | It changes the commit, the compaction of stamps and the replay. A declared base would be refused needlessly, and a node of the preview would still drop the stamps |
 | Refuse a merge that lacks a column which a later file has filled | It is a few lines, but the manual says that open uploads follow a change of columns |
 
+## The fix of the rest
+
+A model built the first of those options: [a record of what each merge lacked](../merge-omissions.md), from level 7. The undo asks that in place of the stamp, which ends the first case.
+Its replay gives a logged row the cells beneath it in the columns that its merge lacked, which ends the other two. Where an unrecorded merge may have lacked a column, the undo is refused.
+
+## Cost
+
+A base with merges is about 8 bytes larger. Until a cluster's upgrade is finished, and for the merges from before that, some sound undos of a table that has had a column added are refused.
+
 ## Test
 
 `ColumnChangesTest.undoLeavesNoCellOfItsFileInAColumnThatALaterMergeLacked`, with the merge before the undo and during it. Both fail without the fix.
-`ColumnHistoriesTest` now demands the refusal just where the rows would be wrong, and the right rows elsewhere. The simulation's model allows it after any merge that lacked an older column.
-`undoLeavesNoCarriedCellThoughARepeatHasDroppedTheMergesStamp` and `editThatComesBackMeetsNoChangeInAColumnThatAMergeLacked`, in `ColumnChangesTest`, show the three open cases. They accept a refusal or the right row.
+`MergeOmissionsTest.undoLeavesNoCarriedCellThoughARepeatHasDroppedTheMergesStamp` and `editThatComesBackMeetsNoChangeInAColumnThatAMergeLacked` have the other three cases, at both levels.
+They were expected failures that accepted a refusal or the right row, and now demand one of the two. So do `ColumnHistoriesTest` and the simulation's model, which used to allow any refusal after such a merge.

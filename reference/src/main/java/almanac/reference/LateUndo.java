@@ -1,6 +1,7 @@
 package almanac.reference;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +20,19 @@ public final class LateUndo {
     /**
      * A merge or a repeat.
      *
-     * @param named by a merge. Null for a repeat
+     * @param saved a merge's own rows, in the columns that it had. Null for a repeat
      * @param renames the names that its columns have once the undo is committed
      */
     public record Later(
-            @Nullable Predicate<String> named,
-            Map<String, Edited> before,
-            Meeting meeting,
-            Map<String, String> renames) {}
+            @Nullable Merges saved, Map<String, Edited> before, Meeting meeting, Map<String, String> renames) {
+        private boolean names(String key) {
+            return saved != null && saved.byKey().containsKey(key);
+        }
+
+        private Merges rows() {
+            return saved == null ? Merges.NONE : saved.renamed(renames);
+        }
+    }
 
     private final long undone;
     private final List<Later> uploads;
@@ -48,8 +53,7 @@ public final class LateUndo {
         this.undone = undone;
         this.uploads = uploads;
 
-        isMerged = key -> uploads.stream()
-                .anyMatch(upload -> upload.named() != null && upload.named().test(key));
+        isMerged = key -> uploads.stream().anyMatch(upload -> upload.names(key));
         present = new TreeMap<>(now);
         returning = new TreeMap<>(earlier);
         for (Later upload : uploads) {
@@ -89,31 +93,41 @@ public final class LateUndo {
     private boolean isOnlyRemoved(String key) {
         return isMerged.test(key)
                 && uploads.stream()
-                        .filter(upload ->
-                                upload.named() != null && upload.named().test(key))
+                        .filter(upload -> upload.names(key))
                         .allMatch(merge -> merge.meeting().incoming().file().row(key) == null);
     }
 
-    /** The earlier edits that come back, once they have met the merges. */
-    public Map<String, Edited> returning(Collection<String> columns) {
+    /**
+     * The earlier edits that come back, once they have met the merges. In a column that it lacked, a merge has the cell beneath it.
+     *
+     * @param file the one that comes back, without the merges
+     */
+    public Map<String, Edited> returning(Incoming.Rows file, Collection<String> columns) {
         Map<String, Edited> edits = returning;
+        Map<String, @Nullable Map<String, String>> merged = new HashMap<>();
         for (Later upload : uploads) {
-            Incoming sent = upload.meeting().incoming();
-            Incoming.Rows rows = key -> inColumns(sent.file().row(key), upload.renames(), columns);
-            if (upload.named() != null) {
-                edits = new Meeting(edits, new Incoming(columns, rows, sent.base(), sent.way()), upload.named())
-                        .edits();
+            Merges rows = upload.rows();
+            for (String key : rows.byKey().keySet()) {
+                merged.put(key, rows.rowOver(key, merged.containsKey(key) ? merged.get(key) : file.row(key), columns));
             }
+            Incoming sent = upload.meeting().incoming();
+            edits = new Meeting(edits, new Incoming(columns, merged::get, sent.base(), sent.way()), upload::names)
+                    .edits();
         }
         return edits;
     }
 
-    private static @Nullable Map<String, String> inColumns(
-            @Nullable Map<String, String> merged, Map<String, String> renames, Collection<String> columns) {
-        Map<String, String> row = Edited.not(merged).renamed(renames).row();
-        return row == null
-                ? null
-                : columns.stream().collect(Collectors.toMap(column -> column, column -> row.getOrDefault(column, "")));
+    /**
+     * Whether the undo must be refused, since a key's last merge came without a column and has carried on another cell there than
+     * the file that comes back has.
+     *
+     * @param older the columns that the table had before the upload too
+     */
+    public boolean keepsCarriedCell(Incoming.Rows file, Incoming.Rows lastFile, Collection<String> older) {
+        Merges last = uploads.stream().map(Later::rows).reduce(Merges.NONE, Merges::then);
+        return last.byKey().keySet().stream()
+                .anyMatch(key -> !Objects.equals(
+                        last.rowOver(key, file.row(key), older), last.rowOver(key, lastFile.row(key), older)));
     }
 
     private void ended(String key, String name, Place place) {

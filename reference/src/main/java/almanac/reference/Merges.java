@@ -29,6 +29,15 @@ public record Merges(Map<String, Row> byKey) {
             return row;
         }
 
+        private Row carriedOnBy(Row later) {
+            if (cells == null || later.cells == null) {
+                return later;
+            }
+            Map<String, String> all = new TreeMap<>(cells);
+            all.putAll(later.cells);
+            return new Row(all, later.version, later.mayBeForgotten);
+        }
+
         /** Those of removed columns stay, since an undo can bring such a column back after a repeat. */
         Row within(Collection<String> columns) {
             if (cells == null) {
@@ -47,6 +56,21 @@ public record Merges(Map<String, Row> byKey) {
         return new Merges(byKey);
     }
 
+    /** With later merges, each of which goes on standing for the cells that it carries on from one of these. */
+    public Merges carriedOnBy(Merges later) {
+        Map<String, Row> next = new HashMap<>(byKey);
+        later.byKey.forEach((key, row) -> next.merge(key, row, Row::carriedOnBy));
+        return new Merges(next);
+    }
+
+    /** A key's row once these merges have been put into a file. */
+    public @Nullable Map<String, String> rowOver(
+            String key, @Nullable Map<String, String> fileRow, Collection<String> columns) {
+        Row row = byKey.get(key);
+        return row == null ? fileRow : row.over(fileRow, columns);
+    }
+
+    /** With later merges in their place. */
     public Merges then(Merges later) {
         Map<String, Row> next = new HashMap<>(byKey);
         next.putAll(later.byKey);

@@ -124,9 +124,27 @@ final class Merge {
                 : model.file(source()).columns();
     }
 
-    /** A merge needs the table's columns, and an undo those of the merges that it takes in. */
+    /** A merge needs the table's columns, and an undo those of the merges that it takes in, and all their rows. */
     boolean hasUnfitMerge() {
-        return (isMerge() || request instanceof Request.Undo && !laterMerges().isEmpty()) && changesColumns();
+        return (isMerge() || request instanceof Request.Undo && !laterMerges().isEmpty()) && changesColumns()
+                || mergesAfterUndoneMerge()
+                        .anyMatch(later -> later.base() < base && later.count("superseded_rows") > 0);
+    }
+
+    /** Whether it undoes a merge, and the merges since have overlapped. Before level 7 nothing records what those left out. */
+    boolean followsOverlappingMerges() {
+        return mergesAfterUndoneMerge().anyMatch(later -> {
+            Long previous = model.savedMerges.lowerKey(later.version());
+            return later.base() < Objects.requireNonNull(previous);
+        });
+    }
+
+    private Stream<Write> mergesAfterUndoneMerge() {
+        return request instanceof Request.Undo && model.savedMerges.containsKey(base)
+                ? laterMerges().stream()
+                        .map(version -> Objects.requireNonNull(model.savedMerges.get(version))
+                                .write())
+                : Stream.empty();
     }
 
     boolean isMerge() {
@@ -215,10 +233,10 @@ final class Merge {
         LastFile file = file();
         if (request instanceof Request.Undo) {
             List<LateUndo.Later> since = model.mergesAndRepeatsBetween(base, before).stream()
-                    .map(later -> new LateUndo.Later(later.named(), later.before(), later.meeting(), renames()))
+                    .map(later -> new LateUndo.Later(later.saved(), later.before(), later.meeting(), renames()))
                     .toList();
             LateUndo undo = new LateUndo(base, model.edits(source()), since, edits);
-            Incoming.Way back = new Incoming.Restore(undo.returning(file.columns()));
+            Incoming.Way back = new Incoming.Restore(undo.returning(model.file(source())::row, file.columns()));
             return new Meeting(
                     undo.present(model.file(source())::row), new Incoming(file.columns(), file::row, base, back));
         }

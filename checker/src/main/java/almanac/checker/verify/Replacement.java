@@ -76,11 +76,7 @@ final class Replacement {
         if (carriesOn) {
             model.noteForUndo(
                     write.version(),
-                    new LateUndo.Later(
-                            merge.isMerge() ? saved.byKey()::containsKey : null,
-                            model.edits(merge.before()),
-                            meeting,
-                            Map.of()));
+                    new LateUndo.Later(merge.isMerge() ? saved : null, model.edits(merge.before()), meeting, Map.of()));
         }
         if (!model.erasBetween(merge.base(), merge.before()).isEmpty()) {
             report.saw("commits that met other uploads: " + kind);

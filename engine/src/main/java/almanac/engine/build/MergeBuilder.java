@@ -1,7 +1,9 @@
 package almanac.engine.build;
 
 import almanac.engine.admit.Workspace;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
+import almanac.engine.core.Problem;
 import almanac.engine.history.MergeStamps;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.history.RunWriter;
@@ -38,6 +40,7 @@ import almanac.format.rule.Trace;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Standing;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -174,7 +177,7 @@ public final class MergeBuilder {
                         SortedRows.Some some = withoutSuperseded(slice, sorted.read(slice));
                         compare(slice, some, records, oldRecords);
                         trace(slice, some, undoable, terms, keys);
-                        stamp(some, stamped);
+                        stamp(slice, some, stamped);
                     }
                     run.add(partition, records);
                     traces.add(partition, keys);
@@ -225,18 +228,22 @@ public final class MergeBuilder {
         return own;
     }
 
-    private void stamp(SortedRows.Some rows, RunBuffer out) {
-        List<Long> lacking = keptCells.isEmpty()
-                ? List.of()
-                : keptCells.stream().map(columns.cellIds()::get).toList();
-        Value ofRow =
-                MergeStamp.pending(false, upload.openedAt().order(), lacking).encode();
+    private void stamp(Slice slice, SortedRows.Some rows, RunBuffer out) {
+        MergeStamp own = MergeStamp.pending(false, upload.openedAt().order(), columns.idsOfCells(keptCells));
+        List<@Nullable MergeStamp> hidden = MergeStamps.inFile(
+                        node, table.hash(), keptCells.isEmpty() ? Standing.NONE : table.standing(), Lane.BULK)
+                .find(slice, rows.keys());
+        long endedMillis = table.standing().endedMillis();
+        Value ofRow = own.encode();
         Value ofRemoval =
                 MergeStamp.pending(true, upload.openedAt().order(), List.of()).encode();
         node.compute(() -> {
             for (int index = 0; index < rows.keys().size(); index++) {
                 Key key = rows.keys().get(index);
-                out.add(key, deletes(key, rows.cells().get(index)) ? ofRemoval : ofRow);
+                MergeStamp earlier = hidden.get(index);
+                Value stamp =
+                        earlier == null ? ofRow : own.over(earlier, endedMillis).encode();
+                out.add(key, deletes(key, rows.cells().get(index)) ? ofRemoval : stamp);
             }
             return true;
         });
@@ -343,23 +350,31 @@ public final class MergeBuilder {
         return DeleteMarks.deletes(in.text(), column, key);
     }
 
-    /** A row that was sent, as the table stores it. It keeps the other cells of the row {@code before}, unless it would be too large. */
+    /** A row that was sent, as the table stores it. It keeps the other cells of the row {@code before}. Only those of removed columns give way to its size. */
     private Value valueOf(Key key, byte[] cells, byte @Nullable [] before) {
         if (deletes(key, cells)) {
             return REMOVED;
         }
-        if (sources == null) {
+        int[] from = sources;
+        if (from == null) {
             boolean isMarked = upload.options().ruleOptions().deleteColumn() != null;
             return new Value(Layer.Kind.CHANGED, isMarked ? Cells.resized(cells, sentCells) : cells);
         }
-        Row own = Row.decode(cells, 0, cells.length, sentCells).moved(sources);
-        Row old = Row.decode(before, sources.length);
-        Row row = new Row(own.cells().clone());
-        if (old != null) {
-            keptCells.forEach(cell -> row.cells()[cell] = old.cells()[cell]);
+        Row own = Row.decode(cells, 0, cells.length, sentCells).moved(from);
+        Row old = Row.decode(before, from.length);
+        Row row = own.withCellsOf(old, cell -> from[cell] < 0);
+        long room = Limits.ROW_BYTES - key.bytes().length;
+        if (row.bytes() > room) {
+            row = row.withCellsOf(null, columns.projection()::removes);
         }
-        return new Value(
-                Layer.Kind.CHANGED, (row.bytes() + key.bytes().length > Limits.ROW_BYTES ? own : row).encode());
+        if (row.bytes() > Math.max(room, own.bytes())) {
+            throw ErrorCode.CONFLICT
+                    .because("With its cells in the columns that came while the merge was open, row "
+                            + Problem.quote(key.text()) + " would have more than " + Limits.ROW_BYTES
+                            + " bytes. Send the merge again, with all of the table's columns.")
+                    .with("version", table.version());
+        }
+        return new Value(Layer.Kind.CHANGED, row.encode());
     }
 
     /** A partition's share of {@link #namedBefore}. They may be far wider than the rows that name them. */

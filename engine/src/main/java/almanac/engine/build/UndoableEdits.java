@@ -18,12 +18,11 @@ import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys whose edits an undo of the table's file may bring back, and whose merges must be logged for it. Only a kept version
- * that can be read tells which those are. While an undo may come without that, any key is one. Tasks only.
+ * that can be read tells which those are. While an undo may come without that, any key is one, since damage to a kept version stops no merge. Tasks only.
  */
 final class UndoableEdits {
     private final Node node;
@@ -44,7 +43,7 @@ final class UndoableEdits {
         if (known == null || known.isEmpty()) {
             return _ -> known == null;
         }
-        Values found = unlessLost(
+        Values found = Damage.unlessLost(
                 () -> node.slices(table.hash(), Nearby.NONE, Lane.BULK).find(known, slice, KeyBatch.of(keys)));
         return index -> found == null || found.has(index);
     }
@@ -57,7 +56,7 @@ final class UndoableEdits {
         History history = new History(node);
         for (Kept kept : history.kept(table)) {
             if (kept.version() == tenure.version() - 1) {
-                return unlessLost(() ->
+                return Damage.unlessLost(() ->
                         Run.layers(node.snapshots().snapshot(kept.snapshot()).edits()));
             }
         }
@@ -69,17 +68,5 @@ final class UndoableEdits {
     private static boolean isBeingUndone(Node node, TableName name, Tenure tenure) {
         return Upload.of(node.catalog(), name)
                 .anyMatch(upload -> upload.kind() == Upload.Kind.UNDO && upload.base() == tenure.version());
-    }
-
-    /** Damage to a kept version stops no merge. It may be a read error that passes. */
-    private static <T> @Nullable T unlessLost(Supplier<T> read) {
-        try {
-            return read.get();
-        } catch (RuntimeException e) {
-            if (!Damage.isLoss(e)) {
-                throw e;
-            }
-            return null;
-        }
     }
 }

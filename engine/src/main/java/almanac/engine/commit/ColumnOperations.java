@@ -17,6 +17,7 @@ import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Table;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Enters in a draft a change of columns, or its undo. The next base differs only in its {@link Columns}, and the next snapshot has the
@@ -35,11 +36,19 @@ record ColumnOperations(Node node, History history, Draft draft, DraftPlacement 
             ColumnChange change = operation.change();
             commit(
                     operation,
-                    change != null
-                            ? ColumnChanges.after(table, change)
-                            : ColumnChanges.afterUndoing(table, operation.undone(), history));
+                    change != null ? ColumnChanges.after(table, change) : afterUndoing(table, operation.undone()));
             return ended(operation.upload(), table.version());
         });
+    }
+
+    private Columns afterUndoing(Table table, long upload) {
+        Columns next = ColumnChanges.afterUndoing(table, upload, history);
+        new FilledColumns(
+                        node,
+                        table,
+                        Objects.requireNonNull(table.lineage().columns().requestOf(upload)))
+                .requireNoneHiddenBy(next);
+        return next;
     }
 
     private void commit(Operation.ChangeColumns operation, Columns columns) {

@@ -1,6 +1,8 @@
 package almanac.engine.commit;
 
 import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Level;
+import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.SteadyClock;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
@@ -12,19 +14,24 @@ import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.MetMerges;
 import almanac.engine.rebase.Prepared;
 import almanac.engine.rebase.Replacement;
+import almanac.engine.storage.Damage;
 import almanac.format.keyed.Run;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Deliveries;
 import almanac.format.snapshot.Lineage;
+import almanac.format.snapshot.Omissions;
 import almanac.format.snapshot.Standing;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Gives an upload's base its place in the table's {@link Lineage}. */
 record Succession(Node node, History history, Draft draft, Upload upload, Prepared work) {
+    private static final int OMISSIONS_LEVEL = 7;
+
     Base baseWith(Base.Live content) {
         return next(content).with(deliveries()).with(standing());
     }
@@ -52,7 +59,7 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
             return was.merged(merged.stamps(), now.millis() + now.doubtMillis(), merged.opening());
         }
         if (upload.plan() instanceof UploadPlan.Restore) {
-            return was.restored(met.restored()).and(met.stamps());
+            return was.restored(met.restored()).and(met.stamps()).lapsedThrough(lapsedInDroppedTable());
         }
         MergeTerms terms = upload.mergeTerms();
         if (met.givesUp()) {
@@ -60,6 +67,25 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
         }
         Standing next = was.and(met.stamps()).endedThrough(terms.lapsedMillis());
         return next.runs().isEmpty() || next.meetsFiles() || keepsOrder(next) ? next : next.with(List.of());
+    }
+
+    /** The merges that come back from a dropped table have run on its hours, whatever those of the table that took its name are. */
+    private long lapsedInDroppedTable() {
+        Long restored = upload.restored();
+        if (restored == null
+                || !work.replacement().overlaid().merges().restored().meetsFiles()) {
+            return 0;
+        }
+        List<Table> later = Damage.unlessLost(() -> history.tenuresAfter(work.table(), restored));
+        for (Table end : Objects.requireNonNullElse(later, List.<Table>of()).reversed()) {
+            if (end.base().content() instanceof Base.Dropped dropped && dropped.settings().length > 0) {
+                Placement settings = Placement.FAMILY.decoder().apply(dropped.settings());
+                return end.standing()
+                        .lapsedAt(
+                                node.clock().read().millis(), settings.policy().effectiveMergeHours());
+            }
+        }
+        return 0;
     }
 
     /** Whether a merge that was opened before the last of these may yet be committed. */
@@ -78,19 +104,37 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
                         Stream.ofNullable(merged).map(Merged::traces), work.rebased().endings().traces().stream())
                 .toList();
         if (merged != null && !table.exists()) {
-            return draft.nextBase(content).with(was.began(tenure(version, 1)).merged(version, traces));
+            return draft.nextBase(content)
+                    .with(recording(merged, was.began(tenure(version, 1)).merged(version, traces)));
         }
         long expiredBefore = Horizon.of(node.catalog()).history().expiredBefore();
 
         if (merged != null || work.isRepeat()) {
             return table.base()
                     .carryOn(version, draft.revision(), content, expiredBefore)
-                    .with(merged != null ? was.merged(version, traces) : was.repeated(version, traces));
+                    .with(
+                            merged != null
+                                    ? recording(merged, was.merged(version, traces))
+                                    : was.repeated(version, traces));
         }
         Lineage next = upload.plan() instanceof UploadPlan.Restore
                 ? was.restored(tenure(version, 0))
                 : was.replaced(tenure(version, 0));
         return draft.nextBase(content).with(next).keeping(history.keptAfter(table, draft.revision()), table.base());
+    }
+
+    /** A record that has begun must go on, even if this node has yet to learn of the level. */
+    private Lineage recording(Merged merged, Lineage lineage) {
+        Omissions was = lineage.trail().omissions();
+        if (was.equals(Omissions.NONE) && Level.of(node.catalog()) < OMISSIONS_LEVEL) {
+            return lineage;
+        }
+        long version = draft.nextVersion();
+        Omissions next = was.lacking(version, work.replacement().columns().idsOfCells(merged.keptCells()));
+        return lineage.with(
+                merged.superseded() == 0
+                        ? next
+                        : next.overtaken(work.rebased().terms().base(), version));
     }
 
     private Tenure tenure(long version, int ownMerges) {

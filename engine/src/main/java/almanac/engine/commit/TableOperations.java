@@ -109,7 +109,10 @@ final class TableOperations {
         // An abandoned version may be unreadable, and keeping it would hold up the erasures beside its damaged files.
         List<Kept> kept = request.abandonsHistory() ? history.kept(table) : history.keptAfter(table, draft.revision());
         Base base = draft.nextBase(dropped).keeping(kept, table.base());
-        draft.replace(Commit.Kind.DROP, request, columns.applyTo(base, ColumnHistory.Cause.FILE, 0));
+        // The history, which tells a restore of its hours, may end before its last version does.
+        Base noted = base.with(
+                base.lineage().standing().lapsedThrough(lapsedUnder(had.policy().effectiveMergeHours())));
+        draft.replace(Commit.Kind.DROP, request, columns.applyTo(noted, ColumnHistory.Cause.FILE, 0));
         placement.remove();
         return new Outcome.Committed(draft.table().version());
     }
@@ -154,11 +157,18 @@ final class TableOperations {
 
     /** Before the table's hours change, so that no merge stands again. */
     private void noteLapsedMerges(double hours) {
-        Standing standing = table.standing();
-        if (standing.lastMillis() > standing.lapsedMillis()) {
-            long lapsedMillis = standing.lapsedAt(node.clock().read().millis(), hours);
-            draft.set(table.with(table.base().with(standing.lapsedThrough(lapsedMillis))));
+        long lapsedMillis = lapsedUnder(hours);
+        if (lapsedMillis > table.standing().lapsedMillis()) {
+            draft.set(table.with(table.base().with(table.standing().lapsedThrough(lapsedMillis))));
         }
+    }
+
+    /** It reads the clock only if any merge may still stand. */
+    private long lapsedUnder(double hours) {
+        Standing standing = table.standing();
+        return standing.lastMillis() > standing.lapsedMillis()
+                ? standing.lapsedAt(node.clock().read().millis(), hours)
+                : standing.lapsedMillis();
     }
 
     private Outcome noteSync(Operation.NoteSync noting) {

@@ -19,6 +19,7 @@ import almanac.format.keyed.Value;
 import almanac.format.keyed.ValueAt;
 import almanac.format.keyed.Values;
 import almanac.format.rule.MergeStamp;
+import almanac.format.snapshot.Standing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,6 +44,11 @@ public record MergeStamps(Node node, KeyHash hash, List<Run> runs, Lane lane) {
 
     /** Some keys of a slice, in order, and the stamp of each. */
     public record Stamped(KeyBatch keys, List<MergeStamp> stamps) {}
+
+    /** Those that may still be in the file. */
+    public static MergeStamps inFile(Node node, KeyHash hash, Standing standing, Lane lane) {
+        return new MergeStamps(node, hash, standing.after(standing.endedMillis()), lane);
+    }
 
     /** What stands in for a key that a purge has erased. */
     public static Key digestOf(KeyHash hash, Key key) {

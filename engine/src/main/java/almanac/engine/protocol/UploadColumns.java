@@ -255,7 +255,23 @@ public final class UploadColumns {
             requireTablesColumns(current, naming.idsOf(header), header);
         }
         requireOneMeaning(current, naming, header);
+        if (plan instanceof UploadPlan.Replace) {
+            requireReturnedColumns(current, naming.idsOf(header));
+        }
         return schema;
+    }
+
+    /** A replace would empty a column that it lacks, though an undo has just brought its cells back. */
+    private void requireReturnedColumns(Table current, List<Long> ids) {
+        Map<Long, String> missing = current.columns().names();
+        missing.keySet().retainAll(current.lineage().columns().returnedAfter(opening.first()));
+        ids.forEach(missing::remove);
+        if (!missing.isEmpty()) {
+            throw UploadChecks.conflict(
+                    current,
+                    "The file lacks " + Problem.quote(List.copyOf(missing.values()))
+                            + ", whose removal was undone while the upload was open. Send it again, with all of the table's columns.");
+        }
     }
 
     /**

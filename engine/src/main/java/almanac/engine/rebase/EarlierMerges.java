@@ -59,8 +59,7 @@ public final class EarlierMerges {
         this.table = table;
         this.sent = sent;
         this.terms = terms;
-        this.stamps = new MergeStamps(
-                node, table.hash(), table.standing().after(table.standing().endedMillis()), Lane.BULK);
+        this.stamps = MergeStamps.inFile(node, table.hash(), table.standing(), Lane.BULK);
         this.batches = new Batches(node, name, table, sent, Nearby.NONE, Lane.BULK);
         long keys = Math.min(
                 stamps.keys(),

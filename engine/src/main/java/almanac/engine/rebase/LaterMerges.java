@@ -1,8 +1,5 @@
 package almanac.engine.rebase;
 
-import static java.util.Objects.requireNonNull;
-
-import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
 import almanac.engine.history.MergeStamps;
 import almanac.engine.history.ObjectWriter;
@@ -79,7 +76,7 @@ final class LaterMerges {
 
     /**
      * Throws {@link TooWideException} if their rows are likely to have more than so many bytes, and {@link SupersededException} if
-     * a merge must leave some more of its keys alone, or has kept cells that they have changed.
+     * a merge must leave some more of its keys alone, or has kept cells that they have changed or now stand for.
      */
     Replacement reckon(long mostBytes) {
         long bytes = Run.bytes(trail)
@@ -97,8 +94,9 @@ final class LaterMerges {
                 isUndo && !Trail.piecesOf(table.lineage().trail().runs()).isEmpty();
         long sliceBytes =
                 (readsPieces ? node.sizes().sliceBytes() : 0) + Traces.HEAP_FACTOR * (Run.bytes(read) >> bits);
-        Replacement next =
-                new MergePass(node, name, table, replacement, objects).run(bytes, bits, sliceBytes, this::take);
+        UnfitMerges unfit = isUndo ? UnfitMerges.of(node, table, was) : null;
+        Replacement next = new MergePass(node, name, table, replacement, objects)
+                .run(bytes, bits, sliceBytes, (slice, met) -> take(slice, met, unfit));
         Merged merged = replacement.merged();
         FileLayer file = replacement.file();
         return merged == null
@@ -118,7 +116,7 @@ final class LaterMerges {
         return file.stack().likelyBytesOf(keys);
     }
 
-    private void take(Slice slice, MergeMeetings met) {
+    private void take(Slice slice, MergeMeetings met, @Nullable UnfitMerges unfit) {
         List<Key> changed = Traces.keysAfter(node, reader, trail, since(), slice);
         if (changed.isEmpty()) {
             return;
@@ -127,10 +125,10 @@ final class LaterMerges {
         Merged merged = replacement.merged();
         if (merged != null) {
             recount(keys, merged, met);
-        } else if (isUndo) {
-            Undoing undoing = new Undoing(node, was, table, met);
+        } else if (unfit != null) {
+            Undoing undoing = new Undoing(node, was, table, unfit, met);
             SomeKeys named = undoing.reviveUnnamed(keys);
-            met.unsure = met.unsure.and(undoing.meet(named, putInUndo(named, met)));
+            met.unsure = met.unsure.and(undoing.meet(named, putInUndo(named, undoing, met)));
             met.namedErased += undoing.erasedAmong(named);
         } else {
             putInReplace(keys, met);
@@ -148,10 +146,21 @@ final class LaterMerges {
         List<byte @Nullable []> before = shared.rowsIn(was.table().base().file());
         List<byte @Nullable []> now = shared.rowsIn(table.base().file());
         if (!merged.keptCells().isEmpty()
-                && !cellsOf(before, merged.keptCells()).equals(cellsOf(now, merged.keptCells()))) {
+                && !(cellsOf(before, merged.keptCells()).equals(cellsOf(now, merged.keptCells()))
+                        && stampsOver(was.table(), shared, merged).equals(stampsOver(table, shared, merged)))) {
             throw new SupersededException();
         }
         met.changes = met.changes.plus(changesBetween(now, mine)).minus(changesBetween(before, mine));
+    }
+
+    /** Those that a merge's rows would get on top of that table's. */
+    private List<MergeStamp> stampsOver(Table beneath, SomeKeys keys, Merged merged) {
+        MergeStamp own =
+                MergeStamp.pending(false, merged.opening(), table.columns().idsOfCells(merged.keptCells()));
+        List<@Nullable MergeStamp> hidden = keys.stampsIn(beneath.standing());
+        return node.compute(() -> hidden.stream()
+                .map(stamp -> own.over(stamp, beneath.standing().endedMillis()))
+                .toList());
     }
 
     /** Empty ones for a key without a row. */
@@ -189,32 +198,19 @@ final class LaterMerges {
     }
 
     /** Returns the merges' rows, in the upload's columns. */
-    private List<byte @Nullable []> putInUndo(SomeKeys keys, MergeMeetings met) {
+    private List<byte @Nullable []> putInUndo(SomeKeys keys, Undoing undoing, MergeMeetings met) {
         List<byte @Nullable []> built = keys.rowsIn(replacement.fileOver(was.table()));
         IntFunction<MergeMeetings.Rows> rows = rowsOf(keys, built, built);
-        List<@Nullable MergeStamp> stamped = stampsOf(keys);
+        List<@Nullable MergeStamp> own = stampsOf(keys);
+        undoing.requireNoCarriedCell(keys, own, index -> rows.apply(index).merged());
+        List<@Nullable MergeStamp> stamped = undoing.overRestored(keys, own);
         return node.compute(() -> {
             List<byte @Nullable []> taken = new ArrayList<>();
             for (int index = 0; index < built.size(); index++) {
-                MergeMeetings.Rows ofKey = rows.apply(index);
-                met.carriedOn(stamped.get(index), ofKey).forEach(this::requireAddedSince);
-                taken.add(met.meetUndone(keys.list().get(index), stamped.get(index), ofKey));
+                taken.add(met.meetUndone(keys.list().get(index), stamped.get(index), rows.apply(index)));
             }
             return taken;
         });
-    }
-
-    /** A cell that a merge carried on in an older column may be from the very upload that is taken back. */
-    private void requireAddedSince(long column) {
-        long base = was.rebased().terms().base();
-        if (table.lineage()
-                .columns()
-                .namesSince(base, table.columns())
-                .getFirst()
-                .containsKey(column)) {
-            String name = requireNonNull(table.columns().names().get(column));
-            throw UnfitMerges.refusal(table, base, "came without the column " + Problem.quote(name));
-        }
     }
 
     private IntFunction<MergeMeetings.Rows> rowsOf(

@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,19 +181,6 @@ final class MergeMeetings {
         restamp(key, stamp);
         take(key, of, result);
         return result == null ? null : ofUpload.stored(result);
-    }
-
-    /** The columns that a later merge came without, and in which its row has another cell than the file that an undo brings back. */
-    Stream<Long> carriedOn(@Nullable MergeStamp stamp, Rows stored) {
-        if (stamp == null || stamp.lacking().isEmpty() || stored.merged() == null) {
-            return Stream.empty();
-        }
-        Rows of = shown(stored);
-        Row merged = requireNonNull(moved(of.merged()));
-        Row right = stamp.laidOver(merged, Row.decode(of.built(), sources.length), columns);
-        return IntStream.range(0, sources.length)
-                .filter(cell -> !Arrays.equals(merged.cells()[cell], right.cells()[cell]))
-                .mapToObj(columns::get);
     }
 
     private void restamp(Key key, @Nullable MergeStamp stamp) {

@@ -31,8 +31,12 @@ public record Prepared(Table table, Replacement replacement, Rebased rebased) {
         if (later.hasOtherColumnsThan(table)) {
             return true;
         }
-        return replacement.merged() != null
-                && (later.lineage().purges() != table.lineage().purges()
+        Merged merged = replacement.merged();
+        return merged != null
+                && ((!merged.keptCells().isEmpty()
+                                && later.standing().endedMillis()
+                                        != table.standing().endedMillis())
+                        || later.lineage().purges() != table.lineage().purges()
                         || later.lineage().tenure().version()
                                 != table.lineage().tenure().version()
                         || (later.base().version() != table.base().version()

@@ -1,6 +1,7 @@
 package almanac.engine.rebase;
 
 import almanac.engine.core.TableName;
+import almanac.engine.history.MergeStamps;
 import almanac.engine.history.Traces;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
@@ -13,8 +14,10 @@ import almanac.format.keyed.Layer;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
 import almanac.format.keyed.Values;
+import almanac.format.rule.MergeStamp;
 import almanac.format.rule.Trace;
 import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Standing;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +103,11 @@ public record SomeKeys(
             rows.add(value == null ? null : value.cellsOver(null));
         }
         return rows;
+    }
+
+    /** For each key, its last merge among those that may still be in the file. */
+    List<@Nullable MergeStamp> stampsIn(Standing standing) {
+        return MergeStamps.inFile(node, table.hash(), standing, lane).find(slice, list);
     }
 
     /** Each has all that came after that version, and may have more. */

@@ -12,17 +12,21 @@ import almanac.format.keyed.Run;
 import almanac.format.keyed.Value;
 import almanac.format.keyed.Values;
 import almanac.format.rule.MergeLog;
+import almanac.format.rule.MergeStamp;
 import almanac.format.rule.Notes;
 import almanac.format.rule.Replay;
 import almanac.format.rule.Terms;
 import almanac.format.rule.Trace;
 import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Standing;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,9 +47,11 @@ final class Undoing {
     /** For each of the stored cells that come back, its position in the table's rows, or -1. */
     private final int[] sources;
 
+    private final UnfitMerges unfit;
     private final MergeMeetings out;
 
-    Undoing(Node node, Prepared was, Table table, MergeMeetings out) {
+    Undoing(Node node, Prepared was, Table table, UnfitMerges unfit, MergeMeetings out) {
+        this.unfit = unfit;
         this.node = node;
         this.replacement = was.replacement();
         this.overlaid = replacement.overlaid();
@@ -84,6 +90,51 @@ final class Undoing {
         return keys.where(isNamed);
     }
 
+    /**
+     * Throws the refusal if a key's last merge came without a column, and has carried on another cell there than the file that comes
+     * back has.
+     *
+     * @param merged gives each key's row in the table's file
+     */
+    void requireNoCarriedCell(
+            SomeKeys named, List<@Nullable MergeStamp> stamps, IntFunction<byte @Nullable []> merged) {
+        if (!unfit.mayHaveLackedAny()) {
+            return;
+        }
+        List<Trace> traces = named.tracesAfter(terms.base());
+        List<byte @Nullable []> returning = named.rowsIn(fileWithoutMerges());
+        List<Long> ids = replacement.columns().cellIds();
+        node.compute(() -> {
+            for (int index = 0; index < traces.size(); index++) {
+                long mergedAt = traces.get(index).mergedAt();
+                Row row = Row.decode(merged.apply(index), tableCells);
+                Row back = Row.decode(returning.get(index), sources.length);
+                for (long column : unfit.lackedAt(mergedAt, stamps.get(index))) {
+                    int cell = ids.indexOf(column);
+                    byte[] right = back == null ? new byte[0] : back.cells()[cell];
+                    if (row != null && !Arrays.equals(row.cells()[sources[cell]], right)) {
+                        throw unfit.without(column, mergedAt);
+                    }
+                }
+            }
+            return true;
+        });
+    }
+
+    /** The later merges' stamps, on top of those that come back. */
+    List<@Nullable MergeStamp> overRestored(SomeKeys named, List<@Nullable MergeStamp> stamps) {
+        if (stamps.stream().allMatch(stamp -> stamp == null || stamp.lacking().isEmpty())) {
+            return stamps;
+        }
+        Standing restored = overlaid.merges().restored();
+        List<@Nullable MergeStamp> hidden = named.stampsIn(restored);
+        List<@Nullable MergeStamp> all = new ArrayList<>();
+        for (MergeStamp stamp : stamps) {
+            all.add(stamp == null ? null : stamp.over(hidden.get(all.size()), restored.endedMillis()));
+        }
+        return all;
+    }
+
     /** The edits that come back meet the merges, whose last rows are given. Returns the {@link UnsureKeys} among them. */
     List<String> meet(SomeKeys named, List<byte @Nullable []> merged) {
         Values all = named.find(Run.layers(Overlaid.beneath(replacement.carried(), overlaid.carried())));
@@ -97,7 +148,7 @@ final class Undoing {
         Values notes = keys.find(Run.layers(Overlaid.beneath(replacement.notes(), overlaid.notes())));
         Values held = keys.find(Run.layers(keys.table().snapshot().edits()));
         List<byte @Nullable []> rows = keys.rowsIn(fileWithoutMerges());
-        Replay replay = new Replay(replacement.columns(), replacement.presumed(), terms, columns);
+        Replay replay = new Replay(replacement.columns(), replacement.presumed(), terms, columns, unfit::lackedBy);
         Map<Key, Replay.State> soFar = resumable(keys, traces, replay);
         List<Replay.OfKey> replays = new ArrayList<>();
         List<Integer> unfinished = new ArrayList<>();

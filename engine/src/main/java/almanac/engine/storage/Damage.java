@@ -73,6 +73,18 @@ public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
                                 || e.problem().details().containsKey(ObjectStore.ALL_CORRUPT)));
     }
 
+    /** For a read that its caller can do without. Null after a loss, which may be a read error that passes. */
+    public static <T> @Nullable T unlessLost(Supplier<@Nullable T> read) {
+        try {
+            return read.get();
+        } catch (RuntimeException e) {
+            if (!isLoss(e)) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
     public static AlmanacException error() {
         return ErrorCode.TABLE_DAMAGED.because("The store has lost files of this table, so some of its rows or edits"
                 + " can't be read. Upload a file with overwrite_edits=true to replace all of them, or drop the table.");

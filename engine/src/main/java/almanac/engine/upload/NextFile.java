@@ -219,7 +219,7 @@ final class NextFile {
         Standing standing = source.standing();
         Run copy = !standing.meetsFiles()
                 ? Commit.NO_CHANGE
-                : new MergeStamps(node, source.hash(), standing.after(standing.endedMillis()), ObjectStore.Lane.BULK)
+                : MergeStamps.inFile(node, source.hash(), standing, ObjectStore.Lane.BULK)
                         .merge(stamp -> stamp.isInFile(standing.endedMillis()), objects::writer);
         return standing.with(copy.isEmpty() ? List.of() : List.of(copy));
     }

@@ -439,6 +439,7 @@ final class Auditor {
         Model now = ledger.now();
         Commit commit = snapshot.commit();
         cluster.world.note("audit", "version " + snapshot.version() + " is " + ask.caller.token());
+        ledger.mergeHours.saw(saved.version(), saved.standing());
         Replaced replaced = null;
         List<Batch.Step> steps = ask.intent instanceof Batch batch ? batch.steps() : List.of();
         Model next;
@@ -469,7 +470,14 @@ final class Auditor {
                     replaced.checkRepeat(isRepeat(saved));
                     replaced.tally(met);
                     if (ask.isMerge()) {
+                        replaced.isUnrecorded =
+                                saved.lineage().trail().omissions().lackedAt(saved.version()) == null;
                         ledger.mergeHours.merged(saved.version(), ask.madeMillis, cluster.world.nowMillis());
+                    } else if (ask.intent instanceof Intent.Restore restore && !ask.isUndo()) {
+                        ledger.mergeHours.restored(
+                                restore.version(),
+                                !ledger.changesMayHaveExpired(restore.version()),
+                                cluster.world.nowMillis());
                     }
                     if (now.replacedAt() > opened.get(commit.upload()).base()) {
                         met.merge(

@@ -5,19 +5,15 @@ import static almanac.engine.simulation.Scene.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ColumnRule;
 import almanac.engine.core.ColumnRules;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
-import almanac.engine.core.Settings;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.cells.ColumnChange;
-import almanac.reference.KnownBug;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,7 +23,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uploads, edits, rules, restores and undos across renamed and added columns. {@link ColumnHistoriesTest} mixes these at random. */
@@ -202,23 +197,6 @@ class ColumnChangesTest {
     }
 
     @Test
-    @KnownBug("undo-keeps-a-carried-cell")
-    void undoLeavesNoCarriedCellThoughARepeatHasDroppedTheMergesStamp() {
-        long day = Duration.ofDays(1).toMillis();
-        Scene.play(day, 7 * day, Settings.Sizes.DEFAULT, 1000, scene -> {
-            scene.auditor.stop();
-            long merge = openMergeBeforeColumnB(scene);
-            UploadResult bad = scene.replace("", "id,a,b", "k,1,bad");
-            commit(scene, merge);
-            // A stamp stays for as long as an earlier merge may be retried.
-            new ScriptedTable(scene).waitHours(27);
-            scene.replace("", "id,a,b", "k,merged,bad");
-
-            assertUndoIsUnfitOrLeaves(scene, bad, "k,merged,good");
-        });
-    }
-
-    @Test
     void purgeLeavesNoUndoThatCouldKeepACarriedCell() {
         play(scene -> {
             long merge = openMergeBeforeColumnB(scene);
@@ -227,34 +205,6 @@ class ColumnChangesTest {
             scene.call(engine -> engine.builder().purges().purge(TABLE, caller(scene)));
 
             assertRefused(ErrorCode.VERSION_EXPIRED, () -> scene.undo(bad));
-        });
-    }
-
-    /** In the first case the merge's log has the bad file's cell, and in the second an empty one. */
-    @ParameterizedTest
-    @CsvSource({"false, bad", "true, good"})
-    @KnownBug("undo-keeps-a-carried-cell")
-    void editThatComesBackMeetsNoChangeInAColumnThatAMergeLacked(boolean overwritesEdits, String cell) {
-        play(scene -> {
-            long merge = openMergeBeforeColumnB(scene);
-            scene.patch("k", "b=mine");
-            UploadResult bad = scene.replace("overwrite_edits=" + overwritesEdits, "id,a,b", "k,bad," + cell);
-            commit(scene, merge);
-            scene.replace("mode=merge&on_clash=file", "id,a,b", "k,whole,good");
-
-            assertUndoIsUnfitOrLeaves(scene, bad, "k,whole,mine");
-        });
-    }
-
-    @Test
-    void thatEditStandsIfTheBadFileNeverCame() {
-        play(scene -> {
-            long merge = openMergeBeforeColumnB(scene);
-            scene.patch("k", "b=mine");
-            commit(scene, merge);
-            scene.replace("mode=merge&on_clash=file", "id,a,b", "k,whole,good");
-
-            assertThat(scene.rows()).containsExactly("k,whole,mine");
         });
     }
 
@@ -378,21 +328,12 @@ class ColumnChangesTest {
     }
 
     /** The column is added once the merge is open, and a file then fills it. */
-    private static long openMergeBeforeColumnB(Scene scene) {
+    static long openMergeBeforeColumnB(Scene scene) {
         scene.replace("", "id,a", "k,1");
         long merge = openWith(scene, "mode=merge", "id,a", "k,merged");
         add(scene, "b");
         scene.replace("", "id,a,b", "k,1,good");
         return merge;
-    }
-
-    private static void assertUndoIsUnfitOrLeaves(Scene scene, UploadResult upload, String row) {
-        try {
-            scene.undo(upload);
-            assertThat(scene.rows()).containsExactly(row);
-        } catch (AlmanacException refusal) {
-            assertThat(refusal).hasMessageContaining("don't fit the file that would come back");
-        }
     }
 
     private static List<Map<String, String>> rows(Scene scene) {
@@ -427,16 +368,23 @@ class ColumnChangesTest {
 
     /** Opens an upload, and saves its only part. */
     static long openWith(Scene scene, String query, String... lines) {
-        Ask ask = scene.upload(TABLE, query, lines);
+        long upload = open(scene, query);
+        putOnlyPart(scene, upload, lines);
+        return upload;
+    }
+
+    static long open(Scene scene, String query) {
+        Caller caller = caller(scene);
+        return scene.call(engine -> engine.builder()
+                .parts()
+                .open(TABLE, caller, Scene.options(query))
+                .upload());
+    }
+
+    static void putOnlyPart(Scene scene, long upload, String... lines) {
+        Ask ask = scene.upload(TABLE, "", lines);
         Body part = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
-        return scene.call(engine -> {
-            long id = engine.builder()
-                    .parts()
-                    .open(TABLE, ask.caller, ask.options())
-                    .upload();
-            engine.builder().parts().putPart(TABLE, caller(scene), id, 1, part, Encoding.PLAIN);
-            return id;
-        });
+        scene.call(engine -> engine.builder().parts().putPart(TABLE, ask.caller, upload, 1, part, Encoding.PLAIN));
     }
 
     static UploadResult commit(Scene scene, long upload) {

@@ -51,6 +51,7 @@ class ColumnHistoriesTest {
                         "undo of a restore with renames",
                         "kept under a free name",
                         "undo refused",
+                        "undo would hide cells",
                         "merge over renames",
                         "upload keeps a column",
                         "upload loses a column",
@@ -58,10 +59,11 @@ class ColumnHistoriesTest {
                         "rule comes back");
     }
 
-    /** An upload in parts, with its cells by id. */
-    private record Open(long id, boolean isMerge, Map<String, String> row, HiddenColumns at) {}
+    /** An upload in parts, with its cells by id, and the columns that the table had ever had. */
+    private record Open(long id, boolean isMerge, Map<String, String> row, HiddenColumns at, Set<String> known) {}
 
-    private record Change(UploadResult result, Map<String, String> before, Map<String, String> after) {}
+    private record Change(
+            UploadResult result, Map<String, String> before, Map<String, String> after, Set<String> writtenSince) {}
 
     private static final class Story {
         final Scene scene;
@@ -72,6 +74,7 @@ class ColumnHistoriesTest {
         final TreeMap<Long, HiddenColumns> past = new TreeMap<>();
 
         HiddenColumns table = new HiddenColumns();
+        final Set<String> known = new TreeSet<>();
         int counter;
 
         UploadResult last;
@@ -184,7 +187,7 @@ class ColumnHistoriesTest {
         }
 
         void changed(UploadResult result, Map<String, String> before) {
-            laterChanges.add(new Change(result, before, Map.copyOf(table.names)));
+            laterChanges.add(new Change(result, before, Map.copyOf(table.names), new TreeSet<>()));
             Stream.concat(before.keySet().stream(), table.ids().stream())
                     .filter(id -> before.containsKey(id) != table.names.containsKey(id))
                     .forEach(changedWhileOpen::add);
@@ -210,9 +213,12 @@ class ColumnHistoriesTest {
                         names.compute(id, (_, _) -> change.before().get(id));
                         others.remove(id);
                     });
-            if (names.equals(before)) {
+            boolean hidesCells =
+                    change.writtenSince().stream().anyMatch(id -> before.containsKey(id) && !names.containsKey(id));
+            if (names.equals(before) || hidesCells) {
                 assertRefused(ErrorCode.CONFLICT, () -> scene.undo(change.result()));
-            } else if (!names.isEmpty() && (open == null || open.isMerge())) {
+                count("undo would hide cells", hidesCells);
+            } else if (!names.isEmpty()) {
                 table.show(ColumnIds.withFreeNames(names, others));
                 changed(scene.undone(change.result()), before);
                 names.keySet().removeAll(before.keySet());
@@ -263,6 +269,7 @@ class ColumnHistoriesTest {
             table.patched.put(id, cell(id));
             scene.patch("patched", table.names.get(id) + "=" + table.patched.get(id));
             laterPatches.add(id);
+            laterChanges.forEach(change -> change.writtenSince().add(id));
         }
 
         void setRule() {
@@ -305,14 +312,12 @@ class ColumnHistoriesTest {
                     .allMatch(merge -> names.keySet().equals(table.names.keySet())
                             && own.stream().filter(names::containsKey).allMatch(merge.shown()::contains));
             // A cell that the last merge came without may be the undone file's.
-            HiddenColumns right = next.copy();
-            laterMerges.forEach(merge -> right.merge(merge.row()));
+
             boolean keepsNoCell = laterMerges.isEmpty()
                     || names.keySet().stream()
-                            .filter(id -> atBase.containsKey(id)
+                            .filter(id -> (atBase.containsKey(id) || next.merged.containsKey(id))
                                     && !laterMerges.getLast().row().containsKey(id))
-                            .allMatch(
-                                    id -> right.merged.getOrDefault(id, "").equals(table.merged.getOrDefault(id, "")));
+                            .allMatch(id -> next.merged.getOrDefault(id, "").equals(table.merged.getOrDefault(id, "")));
             if (!mergesFit || !keepsNoCell || !names.keySet().containsAll(laterPatches)) {
                 assertRefused(ErrorCode.CONFLICT, () -> scene.undo(last));
                 count("undo refused", true);
@@ -356,7 +361,7 @@ class ColumnHistoriesTest {
             long id = isMerge
                     ? ColumnChangesTest.openWith(scene, "mode=merge", lines(Map.of("merged", row)))
                     : ColumnChangesTest.openWith(scene, "", lines(Map.of("merged", row, "patched", table.filed)));
-            open = new Open(id, isMerge, row, table.copy());
+            open = new Open(id, isMerge, row, table.copy(), Set.copyOf(known));
             changedWhileOpen.clear();
         }
 
@@ -370,12 +375,20 @@ class ColumnHistoriesTest {
                 return;
             }
 
+            boolean lacksReturned = table.ids().stream()
+                    .anyMatch(id -> !row.containsKey(id) && upload.known().contains(id));
+            if (lacksReturned && !upload.isMerge()) {
+                assertRefused(ErrorCode.CONFLICT, () -> ColumnChangesTest.commit(scene, upload.id()));
+
+                return;
+            }
             UploadResult result = ColumnChangesTest.commit(scene, upload.id());
             count("upload loses a column", row.keySet().retainAll(table.ids()));
             count("upload keeps a column", row.size() < table.names.size());
             count("merge over renames", !upload.at().shownOf(row).equals(table.shownOf(row)));
             if (upload.isMerge()) {
                 table.merge(row);
+                laterChanges.forEach(change -> change.writtenSince().addAll(known));
                 laterMerges.add(new Merge(row, Set.copyOf(table.ids())));
             } else {
                 table.meetFile(upload.at().filed, row);
@@ -388,7 +401,9 @@ class ColumnHistoriesTest {
         }
 
         String newId() {
-            return "column " + ++counter;
+            String id = "column " + ++counter;
+            known.add(id);
+            return id;
         }
 
         static List<String> freeNames(Map<String, String> names) {

@@ -78,6 +78,13 @@ record ColumnIds(Map<String, String> byName, boolean isAsSent, List<String> spel
         return names;
     }
 
+    /** As {@link #namesIn}, with the names of its removed columns that the others have. */
+    Map<String, String> namesReturningIn(ColumnIds others) {
+        Map<String, String> names = namesIn(others);
+        others.byName.forEach((name, id) -> names.putIfAbsent(Place.REMOVED + id, name));
+        return names;
+    }
+
     /** As {@link #namesIn}, where a file takes the others away. Their edits then count, so they keep a name, and another column may have theirs. */
     Map<String, String> namesMeeting(ColumnIds next) {
         Map<String, String> names = namesIn(next);

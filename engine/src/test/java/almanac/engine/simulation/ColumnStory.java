@@ -95,8 +95,35 @@ record ColumnStory(List<Ledger.Step> steps) {
         if (names.equals(last().ids().spelledNames())) {
             throw ErrorCode.CONFLICT.because("");
         }
+        boolean hidesCells = last().ids().byName().entrySet().stream()
+                .anyMatch(column -> !names.containsKey(column.getValue()) && isWrittenAfter(at, column.getKey()));
+        if (hidesCells) {
+            throw ErrorCode.CONFLICT.because("");
+        }
         names.replaceAll((_, name) -> Schema.fold(name));
         return changed(ColumnIds.withFreeNames(names, others));
+    }
+
+    /** Any merge counts, and an edit that still holds a value in the column. */
+    private boolean isWrittenAfter(int step, String column) {
+        long version = steps.get(step).table().version();
+        return new Meanwhile(steps.subList(step + 1, steps.size())).merges() > 0
+                || last().table().edited().values().stream()
+                        .map(held -> held.places().get(column))
+                        .anyMatch(place -> place != null
+                                && place.version() > version
+                                && !place.value().isEmpty());
+    }
+
+    /** Whether a request has added or brought back any column that the table shows. */
+    boolean hasGainedAny() {
+        return cameOrWent(steps).stream().anyMatch(last().ids()::has);
+    }
+
+    /** Whether the table had a column up to a version, be it as a removed one. */
+    boolean hadBy(long version, String id) {
+        return steps.subList(0, firstStepOf(version) + 1).stream()
+                .anyMatch(step -> step.ids().has(id));
     }
 
     private ColumnIds changed(Map<String, String> names) {
@@ -107,9 +134,7 @@ record ColumnStory(List<Ledger.Step> steps) {
 
     /** The names that a change gives, to the columns that return too. */
     Map<String, String> renames(ColumnIds next) {
-        Map<String, String> names = last().ids().namesIn(next);
-        next.byName().forEach((name, id) -> names.putIfAbsent(Place.REMOVED + id, name));
-        return names;
+        return last().ids().namesReturningIn(next);
     }
 
     /** The next version, with those columns. No row comes or goes. */
@@ -229,7 +254,9 @@ record ColumnStory(List<Ledger.Step> steps) {
         if (ask.isMerge()) {
             return new Fit(ColumnIds.of(own, true), last().ids(), fits, isAmbiguous);
         }
-        if (Set.copyOf(after.values()).size() < after.size()) {
+        boolean lacksReturned =
+                changed.stream().anyMatch(id -> present.containsKey(id) && !own.containsKey(id) && hadBy(openedAt, id));
+        if (lacksReturned || Set.copyOf(after.values()).size() < after.size()) {
             throw (ask.options().allowSchemaChange() || fits ? ErrorCode.CONFLICT : ErrorCode.SCHEMA_MISMATCH)
                     .because("");
         }

@@ -18,7 +18,7 @@ final class HiddenColumns {
     final Map<String, String> filed = new HashMap<>();
     final Map<String, String> patched = new HashMap<>();
     final Map<String, String> merged = new HashMap<>();
-    /** The columns for which the last merge stands. */
+    /** The columns for which the merges stand. */
     final Set<String> standing = new HashSet<>();
 
     HiddenColumns copy() {
@@ -52,9 +52,10 @@ final class HiddenColumns {
     }
 
     void merge(Map<String, String> row) {
-        standing.clear();
-        row.keySet().stream().filter(names::containsKey).forEach(standing::add);
-        standing.forEach(id -> merged.put(id, row.get(id)));
+        row.keySet().stream().filter(names::containsKey).forEach(id -> {
+            standing.add(id);
+            merged.put(id, row.get(id));
+        });
     }
 
     Map<String, String> patchedRow() {

@@ -171,6 +171,9 @@ final class Ledger {
         Merges merges = step.kind() == Commit.Kind.COLUMNS
                 ? mergesAt.getLast().renamed(columnsAt(lastStep()).renames(step.ids()))
                 : step.table().exists() ? mergesAt.getLast() : Merges.NONE;
+        if (step.kind() == Commit.Kind.DROP) {
+            mergeHours.dropped(version, nowMillis());
+        }
         steps.add(step);
         mergesAt.add(step.replaced() != null ? step.replaced().merging.after() : merges);
         if (version < lastStepOfVersion.size()) {
@@ -346,10 +349,17 @@ final class Ledger {
             verdict.must().add(ErrorCode.CONFLICT);
             return verdict;
         }
-        if (merges > 0
-                && ask.isUndo()
-                && meanwhile.hasMergeWithoutAnyOf(stepOf(base).ids(), present)) {
-            // It is refused if that merge has carried on a cell of the undone file, which ColumnHistoriesTest judges.
+        boolean undoesMerge =
+                ask.isUndo() && stepOf(base).replaced() != null && stepOf(base).replaced().isMerge;
+        // Only the history tells whether the upload that made a table was a merge.
+        boolean mayUndoMerge = undoesMerge || (ask.isUndo() && !at(base - 1).exists() && mayHaveLeftHistory(base));
+        if (mayUndoMerge && meanwhile.hasMergeOvertakenAcross(base)) {
+            (undoesMerge ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);
+        }
+        if (ask.isUndo()
+                && meanwhile.hasUnrecordedMerge()
+                && (mayUndoMerge || columnsAt(step).hasGainedAny())) {
+            // It assumes the worst of them. MergeOmissionsTest has the undos that must pass all the same.
             verdict.may().add(ErrorCode.CONFLICT);
         }
         MergeMeeting.Terms terms = new MergeMeeting.Terms(base, lapsedThrough, ask.overwritesMerges(opening));
@@ -370,14 +380,18 @@ final class Ledger {
         }
         if (ask.intent instanceof Intent.Restore restore) {
             Merges later = meanwhile.merged(mergesAt.get(step), ids);
-            merging = Merging.ofRestore(mergesAt.get(lastStepOf(restore.version()))
-                    .renamed(ownNames)
-                    .then(later));
+            merging = Merging.ofRestore(mergesWith(later, lastStepOf(restore.version()), ownNames));
         }
         if (ask.isUndo() && !meanwhile.hasRivalOf(ask)) {
             LateUndo undo = meanwhile.undo(base, sent, table, ids);
+            List<String> older = sent.columns().stream()
+                    .filter(name -> columnsAt(step).hadBy(base, ids.of(name)))
+                    .toList();
+            if (merges > 0 && undo.keepsCarriedCell(sent.file()::get, table.file()::get, older)) {
+                verdict.must().add(ErrorCode.CONFLICT);
+            }
             table = table.with(undo.present(sent.file()::get));
-            incoming = incoming.with(undo.returning(incoming.columns()));
+            incoming = incoming.with(undo.returning(sent.file()::get, incoming.columns()));
         }
         if (ask.isMerge()) {
             table = meanwhile.withoutKeysEmptiedBeforeAReplace(table);
@@ -443,7 +457,17 @@ final class Ledger {
                 steps.get(step).table().version() + 1,
                 merge.without(superseded).file().keySet(),
                 Csv.merged(merge, Model.NONE).file()::get);
-        return new Merging(mergesAt.get(step).then(saved), saved, superseded, null);
+        return new Merging(mergesWith(saved, step, Map.of()), saved, superseded, null);
+    }
+
+    /** Those at a step under other names, and later ones. One whose hours a file has found over leaves nothing to carry on. */
+    private Merges mergesWith(Merges later, int step, Map<String, String> names) {
+        Merges earlier = mergesAt.get(step);
+        long version = steps.get(step).table().version();
+        return earlier.without(key -> later.byKey().containsKey(key)
+                        && mergeHours.hasEnded(earlier.byKey().get(key), version))
+                .renamed(names)
+                .carriedOnBy(later);
     }
 
     /** The tag of the last upload that gave one. */

@@ -42,20 +42,15 @@ record Meanwhile(List<Ledger.Step> steps) {
         return uploads().filter(upload -> upload.isMerge).count();
     }
 
-    /** Whether a merge saved a row without a column that the table had before it came. One that was removed then must be back. */
-    boolean hasMergeWithoutAnyOf(ColumnIds before, ColumnIds now) {
-        return uploads().filter(upload -> upload.isMerge).anyMatch(merge -> {
-            Map<String, String> names = before.namesIn(merge.ids);
-            List<String> wanted = names.keySet().stream()
-                    .filter(name -> merge.ids.has(before.of(name))
-                            ? merge.incoming.columns().contains(names.get(name))
-                            : now.has(before.of(name)))
-                    .map(names::get)
-                    .toList();
-            return merge.merging.saved().byKey().values().stream()
-                    .anyMatch(
-                            row -> row.cells() != null && !row.cells().keySet().containsAll(wanted));
-        });
+    /** Whether a merge that was open across that version has left out superseded rows. */
+    boolean hasMergeOvertakenAcross(long version) {
+        return uploads()
+                .anyMatch(upload ->
+                        upload.base() < version && !upload.merging.superseded().isEmpty());
+    }
+
+    boolean hasUnrecordedMerge() {
+        return uploads().anyMatch(upload -> upload.isUnrecorded);
     }
 
     /** A file with the merges put into it, in their order. */
@@ -63,24 +58,24 @@ record Meanwhile(List<Ledger.Step> steps) {
         Map<String, Map<String, String>> file = new TreeMap<>(incoming.file());
         Map<String, Map<String, String>> erased = new TreeMap<>(incoming.erased());
         uploads().filter(upload -> upload.isMerge).forEach(merge -> {
-            Map<String, String> renames = merge.ids.namesIn(columns);
-            file.keySet().removeIf(merge.named);
+            Merges saved = merge.merging.saved().renamed(merge.ids.namesReturningIn(columns));
             erased.keySet().removeIf(merge.named);
-            merge.incoming.file().forEach((key, row) -> {
-                if (merge.named.test(key)) {
-                    file.put(key, Model.project(Edited.not(row).renamed(renames).row(), incoming.columns()));
-                }
-            });
+            saved.byKey()
+                    .keySet()
+                    .forEach(key -> file.compute(key, (_, row) -> saved.rowOver(key, row, incoming.columns())));
         });
         return new Model(
                 0, incoming.key(), incoming.columns(), file, file, incoming.endsLines(), incoming.edited(), 0, erased);
     }
 
-    /** What the merges saved, for an undo. A repeat may have found the hours of some over. */
+    /** What the merges stand for, for an undo. A repeat may have found the hours of some over. */
     Merges merged(Merges now, ColumnIds columns) {
         return uploads()
                 .filter(upload -> upload.isMerge)
-                .map(upload -> upload.merging.saved().renamed(upload.ids.namesIn(columns)))
+                .map(upload -> upload.merging
+                        .after()
+                        .without(upload.named.negate())
+                        .renamed(upload.ids.namesReturningIn(columns)))
                 .reduce(Merges.NONE, Merges::then)
                 .doubting(row -> now.byKey().values().stream()
                         .noneMatch(present -> present.version() == row.version() && !present.mayBeForgotten()));
@@ -89,7 +84,7 @@ record Meanwhile(List<Ledger.Step> steps) {
     LateUndo undo(long undone, Model earlier, Model now, ColumnIds columns) {
         List<LateUndo.Later> later = uploads()
                 .map(upload -> new LateUndo.Later(
-                        upload.isMerge ? upload.named : null,
+                        upload.isMerge ? upload.merging.saved() : null,
                         upload.before.edited(),
                         upload.meeting,
                         upload.ids.namesIn(columns)))

@@ -1,12 +1,17 @@
 package almanac.engine.simulation;
 
 import almanac.engine.core.EditPolicy;
+import almanac.format.snapshot.Standing;
+import almanac.reference.Merges;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Tells whose hours were over when a replace was opened. The cluster's time may lose some of the true time but gains none, so
@@ -20,6 +25,9 @@ final class MergeHours {
         }
     }
 
+    /** A restore from before a drop, with the hours of the dropped table. */
+    private record Return(long droppedAt, Period hours, boolean isSure) {}
+
     private record Times(long sentMillis, long savedMillis) {}
 
     /** How much time the cluster may lose. A story without faults sets a bound. */
@@ -28,6 +36,40 @@ final class MergeHours {
     private final List<Period> periods =
             new ArrayList<>(List.of(new Period(EditPolicy.UNSET.effectiveMergeHours(), 0)));
     private final Map<Long, Times> merges = new HashMap<>();
+
+    /** The table's own times at each version. They only decide what the model has in doubt. */
+    private final NavigableMap<Long, Standing> standing = new TreeMap<>();
+
+    /** By the version of each drop, the hours that the table had. */
+    private final NavigableMap<Long, Double> drops = new TreeMap<>();
+
+    private final List<Return> returns = new ArrayList<>();
+
+    void saw(long version, Standing saved) {
+        standing.put(version, saved);
+    }
+
+    /** For a row that the table had at that version, or may have forgotten by then. */
+    boolean hasEnded(Merges.Row row, long version) {
+        return row.mayBeForgotten()
+                && standing.get(row.version()).lastMillis()
+                        <= standing.floorEntry(version).getValue().endedMillis();
+    }
+
+    void dropped(long version, long nowMillis) {
+        periods.reversed().stream()
+                .filter(period -> period.sinceMillis() < nowMillis)
+                .findFirst()
+                .ifPresent(period -> drops.put(version, period.hours()));
+    }
+
+    /** The merges of a dropped table have run on its hours until they come back. {@code isSure} says that the history has the drop. */
+    void restored(long version, boolean isSure, long nowMillis) {
+        Map.Entry<Long, Double> drop = drops.higherEntry(version);
+        if (drop != null) {
+            returns.add(new Return(drop.getKey(), new Period(drop.getValue(), nowMillis), isSure));
+        }
+    }
 
     void set(double hours, long nowMillis) {
         periods.add(new Period(hours, nowMillis));
@@ -57,12 +99,24 @@ final class MergeHours {
     }
 
     boolean mayHaveLapsed(long version, long atMillis) {
-        Times merge = merges.get(version);
-        return outlasts(merge.sentMillis(), atMillis);
+        long fromMillis = merges.get(version).sentMillis();
+        return outlasts(fromMillis, atMillis)
+                || lapsedAway(version, fromMillis, atMillis).findAny().isPresent();
     }
 
     private boolean hasLapsed(long version, long atMillis) {
-        return outlasts(merges.get(version).savedMillis() + lostMillis, atMillis);
+        long fromMillis = merges.get(version).savedMillis() + lostMillis;
+        return outlasts(fromMillis, atMillis)
+                || lapsedAway(version, fromMillis, atMillis).anyMatch(Return::isSure);
+    }
+
+    /** The restores up to a time at which a merge's hours in its dropped table were over. */
+    private Stream<Return> lapsedAway(long version, long fromMillis, long atMillis) {
+        return returns.stream()
+                .filter(each -> version < each.droppedAt()
+                        && each.hours().sinceMillis() <= atMillis
+                        && each.hours().sinceMillis() - fromMillis
+                                >= each.hours().lengthMillis());
     }
 
     /** Raising the setting revives none, so any of its values counts until it was changed. */

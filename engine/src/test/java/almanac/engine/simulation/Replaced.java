@@ -43,6 +43,9 @@ final class Replaced {
     /** The {@link Auditor} sets it at the commit. */
     boolean isRepeat;
 
+    /** Whether it is a merge from before level 7, of which nothing says what it went without. */
+    boolean isUnrecorded;
+
     /** A purge at this version, which it outlasted, may have dropped the entries of cleared keys. */
     long purgedAt;
 
@@ -83,6 +86,10 @@ final class Replaced {
         this.named = isMerge ? merging.saved().byKey()::containsKey : _ -> true;
         terms = new Incoming(incoming.columns(), incoming.file()::get, base, way);
         meeting = new Meeting(before.edited(), terms, named, merging.kept(), merging.spared());
+    }
+
+    long base() {
+        return terms.base();
     }
 
     boolean beginsTenure() {

@@ -13,6 +13,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Levels;
 import almanac.engine.core.Role;
 import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
@@ -69,12 +70,13 @@ final class Scene {
     Machine front;
 
     private Scene(Life outside, Settings settings, int rowsPerChunk, List<Member> members) {
-        this(outside, settings, rowsPerChunk, members, RemoteZones.NONE);
+        this(outside, settings, rowsPerChunk, members, RemoteZones.NONE, Levels.OWN.highest());
     }
 
-    private Scene(Life outside, Settings settings, int rowsPerChunk, List<Member> members, RemoteZones remote) {
+    private Scene(
+            Life outside, Settings settings, int rowsPerChunk, List<Member> members, RemoteZones remote, int level) {
         this.outside = outside;
-        cluster = new Cluster(outside, settings, rowsPerChunk, members, remote);
+        cluster = new Cluster(outside, settings, rowsPerChunk, members, remote, level);
         network = cluster.network;
         auditor = new Auditor(cluster);
         ledger = auditor.ledger(TABLE);
@@ -84,6 +86,14 @@ final class Scene {
     /** With the default sizes and windows. */
     static void small(Consumer<Scene> script) {
         play(DAY_MILLIS, Settings.Sizes.DEFAULT, 1000, script);
+    }
+
+    /** The same at a level, with a way back that lasts a week. */
+    static void atLevel(int level, Consumer<Scene> script) {
+        Settings settings = settings(DAY_MILLIS, 7 * DAY_MILLIS, Settings.Sizes.DEFAULT);
+        World.run(
+                1,
+                outside -> script.accept(new Scene(outside, settings, 1000, Cluster.MEMBERS, RemoteZones.NONE, level)));
     }
 
     /** With sizes that make any table a large one, and a short history. */
@@ -113,7 +123,7 @@ final class Scene {
     /** The same with other members. Those in the zone {@code far} are 80 ms away. */
     static void distant(List<Member> members, RemoteZones remote, Consumer<Scene> script) {
         Settings settings = settings(SHORT_HISTORY_MILLIS, SHORT_HISTORY_MILLIS, NIGHTLY);
-        World.run(1, outside -> script.accept(new Scene(outside, settings, 50, members, remote)));
+        World.run(1, outside -> script.accept(new Scene(outside, settings, 50, members, remote, Levels.OWN.highest())));
     }
 
     /** With such sizes, at which a few hundred edits are many, and the default history. */

@@ -135,6 +135,11 @@ public final class Columns {
         return cells;
     }
 
+    /** Of some of a stored row's cells. */
+    public List<Long> idsOfCells(List<Integer> cells) {
+        return cells.isEmpty() ? List.of() : cells.stream().map(cellIds()::get).toList();
+    }
+
     /** In the key's order. */
     public List<Long> keyIds() {
         List<Long> shown = ids();

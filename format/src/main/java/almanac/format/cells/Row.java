@@ -6,6 +6,7 @@ import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A row's cells as UTF-8, in stored order. Nobody changes the arrays. */
@@ -55,6 +56,14 @@ public record Row(byte[][] cells) {
         return new Row(Arrays.stream(sources)
                 .mapToObj(cell -> cell < 0 ? EMPTY : cells[cell])
                 .toArray(byte[][]::new));
+    }
+
+    /** With another row's cells at the positions that pass, or with empty ones if there is no such row. */
+    public Row withCellsOf(@Nullable Row other, IntPredicate positions) {
+        byte[][] mixed = new byte[cells.length][];
+        Arrays.setAll(
+                mixed, cell -> !positions.test(cell) ? cells[cell] : other == null ? new byte[0] : other.cells[cell]);
+        return new Row(mixed);
     }
 
     public List<String> texts() {

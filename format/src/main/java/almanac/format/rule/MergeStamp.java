@@ -7,7 +7,6 @@ import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Value;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param millis the steady time of its commit. No two merges of a table have the same
  * @param opening its place in the order of the table's openings
- * @param lacking the ids of the columns that it came without: those that were added while it was open, and removed ones
+ * @param lacking the ids of the columns that it came without: those that were added while it was open, and removed ones.
+ *     Not among them are those whose cells it carried on from a merge that stood
  */
 public record MergeStamp(long millis, State state, long opening, List<Long> lacking) {
     private static final int FORMAT_VERSION = 1;
@@ -38,6 +38,17 @@ public record MergeStamp(long millis, State state, long opening, List<Long> lack
     /** Of a merge that is under way. */
     public static MergeStamp pending(boolean isRemoval, long opening, List<Long> lacking) {
         return new MergeStamp(0, isRemoval ? State.REMOVAL : State.ROW, opening, lacking);
+    }
+
+    /** Once its row has carried on the other cells of an earlier merge, which it hides. That one's columns go on standing. */
+    public MergeStamp over(@Nullable MergeStamp earlier, long endedMillis) {
+        return earlier == null || earlier.state != State.ROW || !earlier.isInFile(endedMillis)
+                ? this
+                : new MergeStamp(
+                        millis,
+                        state,
+                        opening,
+                        lacking.stream().filter(id -> !earlier.has(id)).toList());
     }
 
     public MergeStamp in(State next) {
@@ -60,10 +71,7 @@ public record MergeStamp(long millis, State state, long opening, List<Long> lack
      * @param columns the id of each cell's column
      */
     public Row laidOver(Row merged, @Nullable Row file, List<Long> columns) {
-        return new Row(IntStream.range(0, columns.size())
-                .mapToObj(cell ->
-                        has(columns.get(cell)) ? merged.cells()[cell] : file == null ? new byte[0] : file.cells()[cell])
-                .toArray(byte[][]::new));
+        return merged.withCellsOf(file, cell -> !has(columns.get(cell)));
     }
 
     @SuppressWarnings("EnumOrdinal")

@@ -9,6 +9,7 @@ import almanac.format.keyed.ValueAt;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +26,28 @@ public final class Replay {
 
     private final int[] sources;
     private final int[] back;
+    private final List<Long> cellIds;
+    private final Function<MergeLog.Merge, List<Long>> lacked;
 
     /**
      * @param presumed those of the version that comes back
      * @param table show the same columns as those that come back
+     * @param lacked gives the ids of the columns that a merge came without
      */
-    public Replay(Columns columns, Presumptions presumed, Terms ofUndo, Columns table) {
+    public Replay(
+            Columns columns,
+            Presumptions presumed,
+            Terms ofUndo,
+            Columns table,
+            Function<MergeLog.Merge, List<Long>> lacked) {
+        this.lacked = lacked;
         this.columns = columns;
         this.presumed = presumed;
         undone = ofUndo.base();
         nowMillis = ofUndo.nowMillis();
         sources = columns.storedCellsIn(table);
         back = table.storedCellsIn(columns);
+        cellIds = columns.cellIds();
     }
 
     /**
@@ -90,8 +101,7 @@ public final class Replay {
         private void advance() {
             while (steps.peek() instanceof MergeLog.Merge merge) {
                 steps.remove();
-                Row row = merge.row(back.length);
-                state = meet(state, row == null ? null : row.moved(sources), merge.terms());
+                state = meet(state, rowOf(merge, state.row), merge.terms());
                 last = merge;
             }
         }
@@ -130,6 +140,17 @@ public final class Replay {
                     : Terms.EVERYBODY;
             return new Terms(undone, Terms.Earlier.STAND, Terms.OnClash.EDIT, Long.MAX_VALUE / 2, nowMillis, sender);
         }
+    }
+
+    /** In the columns that it lacked, its log has cells of the undone file or none. It would have carried on those beneath it. */
+    private @Nullable Row rowOf(MergeLog.Merge merge, @Nullable Row beneath) {
+        Row logged = merge.row(back.length);
+        if (logged == null) {
+            return null;
+        }
+        Row row = logged.moved(sources);
+        List<Long> ids = lacked.apply(merge);
+        return ids.isEmpty() ? row : row.withCellsOf(beneath, cell -> ids.contains(cellIds.get(cell)));
     }
 
     private State meet(State state, @Nullable Row row, Terms terms) {

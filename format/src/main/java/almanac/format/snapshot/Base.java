@@ -35,9 +35,10 @@ public record Base(
 
     private static final int LINEAGE_TAG = 1;
     private static final int SYNC_NOTE_TAG = 2;
+    private static final int OMISSIONS_TAG = 3;
 
     /** Of its {@link Tagged} fields, which include those of its content. */
-    private static final int LAST_TAG = SYNC_NOTE_TAG;
+    private static final int LAST_TAG = OMISSIONS_TAG;
 
     /** The history keeps so many files that folds and merges have written anew. Every base lists them. */
     private static final int MOST_PAST = 1000;
@@ -302,7 +303,7 @@ public record Base(
     /** For one whose lineage begins with it. The count tells a table that was never replaced from one of an earlier release. */
     public Base countingMergesOf(Base earlier) {
         long merges = earlier.lineage.trail().merges();
-        return with(lineage.with(new Trail(List.of(), merges, 0)).with(Tenure.at(version, merges)));
+        return with(lineage.with(Trail.empty(merges)).with(Tenure.at(version, merges)));
     }
 
     private Tenure tenureAt(long atVersion) {
@@ -379,6 +380,7 @@ public record Base(
         new Tagged()
                 .with(LINEAGE_TAG, lineage, Lineage.unknown(version, replacedAt), Lineage::encode)
                 .with(SYNC_NOTE_TAG, lineage.deliveries().noteBesideTag(), (note, to) -> to.text(note))
+                .with(OMISSIONS_TAG, lineage.trail().omissions(), Omissions.NONE, Omissions::encode)
                 .encode(out);
         switch (content) {
             case Dropped(byte[] settings) -> out.flag(false).bytes(settings);
@@ -415,7 +417,8 @@ public record Base(
         } else {
             content = new Dropped(in.bytes());
         }
-        Lineage lineage = tagged.get(LINEAGE_TAG, unknown, from -> Lineage.decode(from, format));
+        Lineage lineage = tagged.get(LINEAGE_TAG, unknown, from -> Lineage.decode(from, format))
+                .with(tagged.get(OMISSIONS_TAG, Omissions.NONE, Omissions::decode));
         String syncNote = tagged.get(SYNC_NOTE_TAG, Decoder::text);
         if (syncNote != null) {
             lineage = lineage.with(lineage.deliveries().noting(syncNote));

@@ -4,6 +4,7 @@ import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.Columns;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,26 @@ public record ColumnHistory(List<Step> steps, long forgottenThrough, List<Restin
                 .filter(change -> change.before == null || change.after == null)
                 .map(Change::id)
                 .collect(Collectors.toSet());
+    }
+
+    /** The columns that the table had up to a version, be it as removed ones, and that a request has brought back since. */
+    public Set<Long> returnedAfter(long version) {
+        Set<Long> older = new HashSet<>();
+        Set<Long> added = new HashSet<>();
+        Set<Long> returned = new HashSet<>();
+        for (Step step : steps) {
+            for (Change change : step.changes) {
+                if (change.before != null || step.version <= version) {
+                    older.add(change.id);
+                } else if (!older.contains(change.id)) {
+                    added.add(change.id);
+                } else if (step.cause == Cause.REQUEST) {
+                    returned.add(change.id);
+                }
+            }
+        }
+        returned.removeAll(added);
+        return returned;
     }
 
     /** The table's names by id at a version, and after each later step, in maps of the caller's own. */

@@ -37,7 +37,7 @@ public record Lineage(
                 0,
                 0,
                 Tenure.at(version, 0),
-                new Trail(List.of(), 0, 0),
+                Trail.empty(0),
                 List.of(),
                 Deliveries.NONE,
                 ColumnHistory.NONE,
@@ -52,7 +52,7 @@ public record Lineage(
                 purges,
                 purgedAt,
                 next,
-                new Trail(List.of(), trail.merges(), 0),
+                Trail.empty(trail.merges()),
                 kept,
                 deliveries,
                 columns,
@@ -142,6 +142,10 @@ public record Lineage(
 
     public Lineage with(Standing next) {
         return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, kept, deliveries, columns, next);
+    }
+
+    public Lineage with(Omissions next) {
+        return with(trail.with(next));
     }
 
     Lineage with(Trail next) {

@@ -54,7 +54,7 @@ public record Standing(List<Run> runs, long lastMillis, long lapsedMillis, long 
     }
 
     public Standing lapsedThrough(long millis) {
-        return new Standing(runs, lastMillis, millis, endedMillis, lastOpening);
+        return new Standing(runs, lastMillis, Math.max(lapsedMillis, millis), endedMillis, lastOpening);
     }
 
     public Standing endedThrough(long millis) {

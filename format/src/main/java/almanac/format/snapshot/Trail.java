@@ -19,7 +19,16 @@ import java.util.stream.Stream;
  * @param merges how many the table has ever had
  * @param forgottenThrough the traces up to this version may be gone
  */
-public record Trail(List<Run> runs, long merges, long forgottenThrough) {
+public record Trail(List<Run> runs, long merges, long forgottenThrough, Omissions omissions) {
+    /** The first of a tenure, after so many merges. */
+    static Trail empty(long merges) {
+        return new Trail(List.of(), merges, 0, Omissions.NONE);
+    }
+
+    Trail with(Omissions next) {
+        return new Trail(runs, merges, forgottenThrough, next);
+    }
+
     /** The runs that have traces of later versions, without their pieces. So all their keys are the table's. */
     public List<Run> after(long version) {
         return withoutPieces(forget(version).runs);
@@ -46,29 +55,31 @@ public record Trail(List<Run> runs, long merges, long forgottenThrough) {
     Trail and(List<Run> fresh, long version, int moreMerges) {
         Stream<Run> stamped =
                 fresh.stream().filter(run -> !run.isEmpty()).map(run -> new Run(run.inserts(), run.deletes(), version));
-        return new Trail(Stream.concat(runs.stream(), stamped).toList(), merges + moreMerges, forgottenThrough);
+        return new Trail(
+                Stream.concat(runs.stream(), stamped).toList(), merges + moreMerges, forgottenThrough, omissions);
     }
 
     /** Unchanged unless all the inputs are still there. */
     Trail compact(List<Run> inputs, Run output, long needlessThrough) {
         List<Run> next = Run.substitute(runs, inputs, output);
-        return next.equals(runs) ? this : new Trail(next, merges, forgottenThrough).forget(needlessThrough);
+        return next.equals(runs) ? this : new Trail(next, merges, forgottenThrough, omissions).forget(needlessThrough);
     }
 
     Trail forget(long through) {
         List<Run> later = runs.stream().filter(run -> run.newest() > through).toList();
-        return new Trail(later, merges, Math.max(forgottenThrough, through));
+        return new Trail(later, merges, Math.max(forgottenThrough, through), omissions.forget(through));
     }
 
     Trail map(UnaryOperator<FileRef> move) {
-        return new Trail(runs.stream().map(run -> run.map(move)).toList(), merges, forgottenThrough);
+        return new Trail(runs.stream().map(run -> run.map(move)).toList(), merges, forgottenThrough, omissions);
     }
 
+    /** Without its omissions, which are a field of the {@link Base}. */
     void encode(Encoder out) {
         out.list(runs, Run::encode).number(merges).number(forgottenThrough);
     }
 
     static Trail decode(Decoder in) {
-        return new Trail(in.list(Run::decode), in.number(), in.number());
+        return new Trail(in.list(Run::decode), in.number(), in.number(), Omissions.NONE);
     }
 }

@@ -128,7 +128,7 @@ class ReplayTest {
     private Replay.OfKey replayed() {
         Entry patched = Entry.clear(0, 2).patch(2, Map.of(0, "9".getBytes(UTF_8)));
         Columns columns = Columns.of(new Schema(List.of("id", "price", "note"), 0));
-        Replay.OfKey replay = new Replay(columns, Presumptions.NONE, terms(UNDONE), columns)
+        Replay.OfKey replay = new Replay(columns, Presumptions.NONE, terms(UNDONE), columns, _ -> List.of())
                 .begin(new Replay.State(patched.encode(), null, Row.of(List.of("12", ""))), trace, Entry.clear(0, 2));
         while (replay.awaited() != null) {
             replay.take(stored(pieces.get(replay.awaited().version()), version));
