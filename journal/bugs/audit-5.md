@@ -1,7 +1,7 @@
 # After an undo, a patched row kept a cell of the undone file
 
 Names: audit-5
-State: fixed
+State: open. The case that was found is fixed, and a row that only the undone file had is left
 
 ## Who found it
 
@@ -23,6 +23,17 @@ My first version added the gap only before a logged merge. A merge names its key
 
 A row that only the undone file had stays whole with that file's cells, since there are no others. So does one whose removal 0.3.0 saved, because its traces lack the gaps.
 
+## What is left
+
+A model looked at that row again after 0.4.0, and changed nothing. A table that never got the file would have refused the patch, so no result equals its twin's. Each way out breaks another promise:
+
+| Option | What stands against it |
+|---|---|
+| Take the row out | It loses a saved edit |
+| Empty the cells that nobody edited | The promises say that a patched row stays whole. The editor saw those cells, and empty ones may break the table's rules |
+| Refuse the undo | One patch would keep a whole wrong file in place, and the restore that is left gives up every later edit |
+| Name the keys in the reply | The cells would still be there, so it is a warning and no fix. `almanac edits` lists such rows already, among the held ones |
+
 ## Cost
 
 Two bytes in the trace of a key that several merges name, and one more read in an undo for edited keys that merges removed.
@@ -30,3 +41,4 @@ Two bytes in the trace of a key that several merges name, and one more read in a
 ## Test
 
 `UndoneTwinsTest.patchedRowThatAMergeTookOutKeepsNoCellOfTheUndoneFile`. The reference model has the rule too, so the simulation and the checker hold the product to it.
+`patchedRowThatOnlyTheUndoneFileHadKeepsNoCellOfIt` shows what is left, and is expected to fail.

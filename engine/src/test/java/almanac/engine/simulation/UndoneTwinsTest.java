@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import almanac.reference.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.AlmanacException;
@@ -69,7 +70,35 @@ class UndoneTwinsTest {
     }
 
     @Test
-    void mergesOfAnOldEditAreStillLoggedOnceItHasSettledAndItsRunIsCompacted() {
+    @KnownBug("audit-5")
+    void patchedRowThatOnlyTheUndoneFileHadKeepsNoCellOfIt() {
+        Scene.small(scene -> {
+            scene.replace("", "id,name,price", "jug,Jug,12");
+            UploadResult wrong = scene.replace("", "id,name,price", "jug,Jug,1200", "new,New,100");
+            scene.patch("new", "name=Glass");
+
+            scene.undo(wrong);
+
+            assertThat(scene.rows()).noneMatch(row -> row.endsWith("00"));
+        });
+    }
+
+    @Test
+    @KnownBug("undo-forgets-clashes")
+    void undoKeepsTheClashThatAMergeGaveToALaterEdit() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,12", "other,right");
+            UploadResult wrong = scene.replace("", "id,a", "k,12", "other,wrong");
+            scene.patch("k", "a=9");
+            scene.replace(MERGE, "id,a", "k,13");
+
+            scene.undo(wrong);
+
+            assertThat(new ScriptedTable(scene).clashing()).containsExactly("k");
+        });
+    }
+
+    @Test void mergesOfAnOldEditAreStillLoggedOnceItHasSettledAndItsRunIsCompacted() {
         Scene.play(60_000, Scene.TINY, 8, scene -> {
             scene.replace("", "id,a", "ends,12", "stays,12");
             Stream.of("ends", "stays").forEach(key -> scene.patch(key, "a=9"));
