@@ -363,7 +363,7 @@ public final class MergeBuilder {
         Row own = Row.decode(cells, 0, cells.length, sentCells).moved(from);
         Row old = Row.decode(before, from.length);
         Row row = own.withCellsOf(old, cell -> from[cell] < 0);
-        long room = Limits.ROW_BYTES - key.bytes().length;
+        int room = Limits.ROW_BYTES - key.bytes().length;
         if (row.bytes() > room) {
             row = row.withCellsOf(null, columns.projection()::removes);
         }

@@ -98,7 +98,7 @@ final class Undoing {
      */
     void requireNoCarriedCell(
             SomeKeys named, List<@Nullable MergeStamp> stamps, IntFunction<byte @Nullable []> merged) {
-        if (!unfit.mayHaveLackedAny()) {
+        if (!unfit.mayHaveLackedAny(stamps)) {
             return;
         }
         List<Trace> traces = named.tracesAfter(terms.base());

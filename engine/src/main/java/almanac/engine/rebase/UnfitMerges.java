@@ -57,10 +57,10 @@ public final class UnfitMerges {
             older.forEach(id -> cameAt.put(id, history.forgottenThrough()));
         }
         for (ColumnHistory.Step step : history.stepsAfter(restoredAt)) {
+            // A step without an upload is one of release 0.3.0, whose merges carried no cell on.
+            boolean isRequest = step.cause() == ColumnHistory.Cause.REQUEST && step.upload() != 0;
             step.changes().stream()
-                    .filter(change -> step.cause() == ColumnHistory.Cause.REQUEST
-                            && change.before() == null
-                            && older.contains(change.id()))
+                    .filter(change -> isRequest && change.before() == null && older.contains(change.id()))
                     .forEach(change -> cameAt.put(change.id(), step.version()));
         }
     }
@@ -97,9 +97,12 @@ public final class UnfitMerges {
                 (omissions.lackedAt(mergedAt) != null ? "came" : "may have come") + " without the column " + name);
     }
 
-    /** Whether {@link #lackedAt} may give any column. */
-    boolean mayHaveLackedAny() {
+    /** Whether {@link #lackedAt} may give any column for keys with these stamps. */
+    boolean mayHaveLackedAny(List<@Nullable MergeStamp> stamps) {
         return !cameAt.isEmpty()
+                || stamps.stream()
+                        .anyMatch(stamp ->
+                                stamp != null && stamp.lacking().stream().anyMatch(older::contains))
                 || omissions.lacks().stream()
                         .anyMatch(lack -> lack.columns().stream().anyMatch(older::contains));
     }
@@ -111,8 +114,9 @@ public final class UnfitMerges {
             return recorded.stream().filter(older::contains).toList();
         }
         // A stamp also has the columns of the merge before it, which may be one that the undo takes back.
-        return cameAt.keySet().stream()
-                .filter(id -> stamp == null || undoesMerge || cameAt.get(id) > undone || !stamp.has(id))
+        return older.stream()
+                .filter(id -> (stamp != null && stamp.lacking().contains(id))
+                        || (cameAt.containsKey(id) && (stamp == null || undoesMerge || cameAt.get(id) > undone)))
                 .sorted()
                 .toList();
     }

@@ -1,11 +1,11 @@
 package almanac.engine.simulation;
 
-import almanac.reference.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.protocol.UploadResult;
+import almanac.reference.KnownBug;
 import almanac.reference.Seeds;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +98,8 @@ class UndoneTwinsTest {
         });
     }
 
-    @Test void mergesOfAnOldEditAreStillLoggedOnceItHasSettledAndItsRunIsCompacted() {
+    @Test
+    void mergesOfAnOldEditAreStillLoggedOnceItHasSettledAndItsRunIsCompacted() {
         Scene.play(60_000, Scene.TINY, 8, scene -> {
             scene.replace("", "id,a", "ends,12", "stays,12");
             Stream.of("ends", "stays").forEach(key -> scene.patch(key, "a=9"));
