@@ -184,6 +184,29 @@ class ManyEditsTest extends ApiContract {
         }
     }
 
+    @Test
+    void undeletionGoesByItsKeysLastEditInTheSameRequest() {
+        http.patch(table, "{'rules':{'price':{'type':'number','min':5}}}").ok();
+        String apple = "'op':'put','key':'a','row':{'name':'Apple','price':'1'},'undelete':true";
+        String bean = "'op':'put','key':'b','row':{'name':'Bean','price':'2'},'undelete':true";
+        String corn = "'op':'put','key':'c','row':{'name':'Corn','price':'3'},'undelete':true";
+        http.delete(table + "/rows/a").ok();
+
+        List<String> results = send(
+                http,
+                edit("1", "'op':'put','key':'a','row':{'price':'5'}"),
+                edit("2", apple),
+                edit("3", "'op':'delete','key':'b'"),
+                edit("4", bean),
+                edit("5", "'op':'put','key':'c','row':{'price':'5'}"),
+                edit("6", "'op':'delete','key':'c'"),
+                edit("7", corn));
+
+        assertThat(results.stream().map(result -> result.replaceFirst("^[0-9]+$", "saved")))
+                .containsExactly(
+                        "saved", "400 rule_violation", "saved", "saved", "saved", "saved", "400 rule_violation");
+    }
+
     private Http keyed(String key) {
         return http.with("Idempotency-Key", key);
     }

@@ -159,7 +159,9 @@ enum Conversation {
 
     /** Passes over the followed table's frames, which must all be its own. */
     private static Object nextReply(Resp resp, String table) {
-        while (true) {
+        // News of freshness keeps coming, so the socket would never time out.
+        long endNanos = System.nanoTime() + Resp.PATIENCE.toNanos();
+        while (System.nanoTime() - endNanos < 0) {
             Object reply = resp.next();
             if (!(reply instanceof List<?> frame)) {
                 return reply;
@@ -169,6 +171,7 @@ enum Conversation {
                 assertThat(frame.get(1)).isEqualTo(table);
             }
         }
+        throw new AssertionError("a follower's command got no reply");
     }
 
     private static void lookUp(Lookups lookups, Tenant tenant, RandomGenerator random) {

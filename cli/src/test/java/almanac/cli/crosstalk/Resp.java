@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Protocol;
@@ -13,6 +14,8 @@ import redis.clients.jedis.util.RedisOutputStream;
 
 /** A connection that leaves it to its caller when commands are sent and replies read. */
 final class Resp implements AutoCloseable {
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+
     private final Socket socket;
     private final RedisInputStream in;
     private final RedisOutputStream out;
@@ -20,7 +23,7 @@ final class Resp implements AutoCloseable {
     Resp(Socket socket, String token) throws IOException {
         this.socket = socket;
         socket.setTcpNoDelay(true);
-        socket.setSoTimeout(60_000);
+        socket.setSoTimeout((int) PATIENCE.toMillis());
         in = new RedisInputStream(socket.getInputStream());
         out = new RedisOutputStream(socket.getOutputStream());
         assertThat(call(List.of("AUTH", token))).isEqualTo("OK");

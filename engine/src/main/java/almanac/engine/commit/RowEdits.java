@@ -181,6 +181,9 @@ final class RowEdits {
         for (Operation.EditRows rows : requests) {
             int from = next;
             next += rows.edits().size();
+            if (needsLaterVersion(rows.edits())) {
+                break;
+            }
             try {
                 outcomes.add(draft.once(rows.request(), () -> {
                     Entered entered = enterIfRoom(rows, from);
@@ -208,6 +211,15 @@ final class RowEdits {
             }));
         }
         return byWrite(outcomes);
+    }
+
+    /** An undeletion is judged by the versions before and after its deletion. So under rules, neither shares one with its key's earlier edits. */
+    private boolean needsLaterVersion(List<Edit> edits) {
+        return !checks.isEmpty()
+                && !written.isEmpty()
+                && edits.stream()
+                        .anyMatch(edit -> (edit.undeletes() || edit.op() == Edit.Op.DELETE)
+                                && written.containsKey(keyOf(table, edit)));
     }
 
     private List<Outcome> byWrite(List<Outcome> ofRequests) {
