@@ -21,7 +21,7 @@ A name that starts with a word is unlike a cell that starts with a digit. `SUM` 
 
 ## Cost
 
-A row of totals that is labelled `SUM` is stored, as in 0.3.0.
+A row of totals that is labelled `SUM` is refused only if it adds up a short file. Below more rows it is stored, which is [still open](report-lines-that-look-like-rows.md).
 
 ## Test
 

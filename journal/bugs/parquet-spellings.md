@@ -1,6 +1,6 @@
 # Some Parquet values are spelled otherwise than by DuckDB
 
-Names: files-9
+Names: files-9, parquet-spellings
 State: not a bug, but [a documented limit](../../docs/use/files.md#parquet)
 
 ## Who found it
@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`ParquetTest.oddNumbersAreSpelledAsDuckDbSpellsThem`, expected to fail.
+`ParquetTest.oddNumbersHaveAnotherSpellingThanDuckDbsButItsValues` pins the three spellings, and checks that each is DuckDB's value in the column's type.

@@ -19,7 +19,7 @@ Only a cell of a known type put a first line in doubt.
 
 A first line is also in doubt if a cell comes again in its column, has the shape of those below, or is one of several numbers in no order. Pairs of dashes need `report_lines`. See [the decision](../asking-about-files.md).
 
-What stays open: `alice`, `bob` is byte for byte a list with a header, and a row that equals the header is what joined shards have. That row is counted in `skipped_lines`. Padding that begins after row 32 is stored as written.
+What stays open: `alice`, `bob` is byte for byte a list with a header. [A row that equals the header](row-that-equals-the-header.md) and [late padding](late-padding.md) are fixed.
 
 ## Cost
 
@@ -27,4 +27,4 @@ A new table whose column's name is also one of its first values needs `skip_line
 
 ## Test
 
-`CsvLayoutsTest.whatIsInDoubtIsRefusedWithTheOptionThatSettlesIt`. `fileOfThreeRowsKeepsThemAll` shows what is left, as an expected failure.
+`CsvLayoutsTest.whatIsInDoubtIsRefusedWithTheOptionThatSettlesIt`. `listOfThreeWordsKeepsThemAll` shows what is left, as an expected failure.
