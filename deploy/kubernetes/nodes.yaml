@@ -45,7 +45,8 @@ spec:
           command: [bash, -ec]
           args:
             - |
-              mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir
+              mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir --exclude admin.token --exclude cluster.secret
+              tar -xzf /secret/prod.tgz -C /data/prod --skip-old-files ./admin.token ./cluster.secret # A rotation changes the pod's own.
               exec almanac node --cluster /data/prod/cluster.json --id node-$((${HOSTNAME##*-} + 1))
           lifecycle:
             preStop:
@@ -88,7 +89,8 @@ spec:
           command: [bash, -ec]
           args:
             - |
-              mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir
+              mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir --exclude admin.token --exclude cluster.secret
+              tar -xzf /secret/prod.tgz -C /data/prod --skip-old-files ./admin.token ./cluster.secret # A rotation changes the pod's own.
               exec almanac node --cluster /data/prod/cluster.json --id node-$((${HOSTNAME##*-} + 6))
           lifecycle:
             preStop:
@@ -131,7 +133,8 @@ spec:
           command: [bash, -ec]
           args:
             - |
-              mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir
+              mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir --exclude admin.token --exclude cluster.secret
+              tar -xzf /secret/prod.tgz -C /data/prod --skip-old-files ./admin.token ./cluster.secret # A rotation changes the pod's own.
               exec almanac node --cluster /data/prod/cluster.json --id serve-$((${HOSTNAME##*-} + 1))
           lifecycle:
             preStop:
