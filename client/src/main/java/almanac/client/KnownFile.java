@@ -79,7 +79,7 @@ record KnownFile(String head, String digest, long bytes) {
                             reply.path("bytes").asLong(-1)))
                     : Optional.empty();
         } catch (RefusedException refused) {
-            // A cluster of an earlier release has no such route. Any other refusal is the upload's to give.
+            // A refusal is the upload's to give.
             return Optional.empty();
         } catch (UnavailableException failure) {
             // A proxy that turns this route down may still pass the upload on.
@@ -108,9 +108,8 @@ record KnownFile(String head, String digest, long bytes) {
         try {
             transport.json(call.header("Content-Type", "text/csv").lengthy(), "version");
         } catch (RefusedException refused) {
-            // If the key has an outcome, the file will get it. An earlier release calls the option invalid.
-            if (!Set.of("file_unknown", "idempotency_key_reused", "invalid_request")
-                    .contains(refused.code())) {
+            // If the key has an outcome, the file will get it.
+            if (!Set.of("file_unknown", "idempotency_key_reused").contains(refused.code())) {
                 throw refused;
             }
             return !refused.code().equals("idempotency_key_reused");

@@ -158,6 +158,13 @@ final class BucketOrigin implements Origin {
         }
         String doubt = hasManifest() ? null : doubtOfMarker(export, now, known);
         if (doubt != null && source.quiet() == null) {
+            if (now.marker().equals(known.marker())
+                    && export.marker().isPresent()
+                    && (now.parts() >= known.parts() || !export.isMarked())) {
+                throw new IOException("a part has come after the " + Export.MARKER
+                        + " that was loaded, so the table may be partial. If the export is whole now, write "
+                        + Export.MARKER + " again. Copy that file last, or use a manifest");
+            }
             throw new Unsettled(doubt + ", or set quiet_seconds");
         }
         return doubt == null;

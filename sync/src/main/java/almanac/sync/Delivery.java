@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a source's files as one upload, which commits only if all were read whole and the source is still the same. */
@@ -38,8 +39,8 @@ final class Delivery {
     /** The table's version when this pass saw the source. */
     private long seenAt;
 
-    /** The same for the first pass that is known to have seen these files. */
-    private long firstSeenAt;
+    /** The same for an earlier pass that saw these very bytes, if there was one. */
+    private @Nullable Long firstSeenAt;
 
     Delivery(Table table, Source source, Labels labels, Note note) {
         this.table = table;
@@ -56,21 +57,25 @@ final class Delivery {
     void fixBase() {
         begun = merges ? table.beginMerge(begun) : table.beginReplace(begun);
         seenAt = note.presentVersion();
-        firstSeenAt = seenAt;
     }
 
     /** Takes over the base of any earlier pass that read these bytes, and leaves it to the next in case this one fails. */
     void bindBase(Stamp stamp) {
-        firstSeenAt = note.keepBase(stamp, firstSeenAt);
+        firstSeenAt = note.keepBase(stamp, seenAt);
     }
 
-    /** Whether every pass with this base might be refused so. The cluster itself moves a base past a purge or a replace. */
-    boolean mustGiveUpBase(RefusedException refused) {
-        return firstSeenAt < seenAt && refused.code().equals("version_expired");
+    /** Whether the table has left an earlier pass's base behind. That base never moves, so every pass would be refused. */
+    boolean isOvertaken(RefusedException refused) {
+        return firstSeenAt != null && Set.of("conflict", "version_expired").contains(refused.code());
+    }
+
+    String explainOvertaken(RefusedException refused) {
+        return refused.problem().message() + " The source's file was first read at version " + firstSeenAt
+                + ", so it could erase newer writes, and the sync won't load it. To load it all the same, use almanac upload.";
     }
 
     UploadResult send(Origin.Found found, String tag) throws IOException {
-        String condition = note.condition() + (firstSeenAt < seenAt ? " " + firstSeenAt : "");
+        String condition = note.condition() + (firstSeenAt == null ? "" : " " + firstSeenAt);
         return send(found, begun.source(tag).ifSource(condition));
     }
 

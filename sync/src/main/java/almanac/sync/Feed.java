@@ -146,10 +146,11 @@ final class Feed {
                     && !e.code().equals("source_changed")
                     && new Note(table, address).condition().equals(note.condition())) {
                 // No other sync has won. A new try would hide that the file goes over a person's.
-                if (delivery.mustGiveUpBase(e)) {
-                    note.forgetBase();
+                if (!delivery.isOvertaken(e)) {
+                    return ended(Result.FAILED, messageOf(e));
                 }
-                return ended(Result.FAILED, messageOf(e) + " The next pass sends the file again.");
+                refusal = new Refusal(found.stamp(), delivery.explainOvertaken(e), System.nanoTime());
+                return ended(Result.FAILED, refusal.message);
             }
             throw e;
         }

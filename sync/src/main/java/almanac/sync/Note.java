@@ -59,6 +59,9 @@ final class Note {
     /** The one that this pass has found or noted. Any other is of a pass that may have seen the source later. */
     private @Nullable Base own;
 
+    /** The last that this pass has noted itself. */
+    private @Nullable Base written;
+
     private String text;
     private Content content;
 
@@ -106,14 +109,21 @@ final class Note {
         change(new Head(content.head.lastCommit, sent, sighting()), noted -> Objects.equals(noted, own) ? null : noted);
     }
 
-    /** Notes that the source had these bytes at that version, and returns the earliest at which a pass has seen them. */
-    long keepBase(Stamp stamp, long version) {
+    /**
+     * Notes that the source had these bytes at that version, unless another pass has.
+     *
+     * @return the version at which that other pass saw them, or else null
+     */
+    @Nullable
+    Long keepBase(Stamp stamp, long version) {
         Base seen = new Base(Digests.of(stamp.digest()), version);
-        change(
-                content.head,
-                noted -> noted != null && noted.bytes.equals(seen.bytes) && noted.version < version ? noted : seen);
+        change(content.head, noted -> {
+            boolean isNoted = noted != null && noted.bytes.equals(seen.bytes) && noted.version <= version;
+            written = isNoted ? written : seen;
+            return isNoted ? noted : seen;
+        });
         own = content.base;
-        return own == null ? version : own.version;
+        return own == null || own.equals(written) ? null : own.version;
     }
 
     /** Makes the next pass take a base of its own. */

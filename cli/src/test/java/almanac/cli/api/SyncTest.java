@@ -330,29 +330,66 @@ class SyncTest extends ApiContract {
         assertNextPassLeaves("a,9", "b,2");
     }
 
+    @Test
+    void fileThatIsMergedKeepsItsPlaceAmongTheMerges() {
+        loadAThenPublish(B);
+        mergeRow("b,8");
+        failAfter(() -> mergeRow("a,9"));
+        assertThat(sync(url(), ",'options':{'mode':'merge'}").once()).isTrue();
+        assertThat(rows()).containsExactly("a,9", "b,2");
+        assertThat(passes.getLast().message()).contains("rows left to later merges: 1");
+    }
+
+    @Test
+    void fileThatIsMergedLosesToAMergeThatWasOnlyOpenedBetweenItsPasses() {
+        loadAThenPublish(B);
+        failAfter(() -> {});
+        Upload later = almanac.table(tenantName, "prices").openMerge(UploadOptions.DEFAULT);
+        later.putPart(1, Csv.of("sku,price\na,9\n"));
+        assertThat(sync(url(), ",'options':{'mode':'merge'}").once()).isTrue();
+        later.commit(1);
+        assertThat(rows()).containsExactly("a,9", "b,2");
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"purge", "replace"})
-    void baseMovesOnlyAsFarAsAPurgeOrAPersonsReplace(String write) {
-        loadAWithoutStandingThenPublish(B);
-        meanwhile.add(() -> {
-            http.post(table + "/" + write, write.equals("purge") ? "" : C).ok();
+    @CsvSource({
+        "purge,'overwrite_merges'",
+        "purge,'on_clash'",
+        "purge,'mode'",
+        "replace,'overwrite_edits'",
+        "replace,'on_clash'",
+        "replace,'mode'"
+    })
+    void fileThatAPurgeOrAPersonsReplaceHasOvertakenIsNeverLoaded(String write, String option) {
+        String value = Map.of("on_clash", "'file'", "mode", "'merge'").getOrDefault(option, "true");
+        Sync sync = sync(url(), ",'options':{'%s':%s}".formatted(option, value));
+        loadAThenPublish(B);
+        failAfter(() -> {
             mergeRow("a,9");
+            http.put(table + "/rows/b", "{'price':'7'}").ok();
+            http.post(table + "/" + write, write.equals("purge") ? "" : C).ok();
         });
-        watched = _ -> http.put(table + "/rows/e", "{'price':'7'}").ok();
+        assertThat(sync.once()).isFalse();
+        answered.clear();
+        assertThat(sync.once()).isFalse();
+        assertThat(answered).singleElement().asString().startsWith("304");
         assertThat(pass(url())).isEqualTo(Result.FAILED);
-        assertNextPassLeaves("a,9", "b,2", "e,7");
+        assertThat(passes.getLast().message()).contains("first read at version 1", "almanac upload");
+        assertThat(rows()).containsExactly("a,9", "b,7");
+
+        publish(B + "c,2\n");
+        assertThat(sync.once()).isTrue();
     }
 
     @Test
     void mergeThatAPurgeFollowsDuringAPassStays() {
-        loadAThenPublish(B);
+        loadAWithoutStandingThenPublish(B);
         meanwhile.add(() -> {
             mergeRow("a,9");
             http.post(table + "/purge", "").ok();
         });
-        pass(url());
-        pass(url());
-        assertThat(rows()).containsExactly("a,9", "b,2");
+        assertThat(List.of(pass(url()), pass(url()))).containsOnly(Result.FAILED);
+        assertThat(rows()).containsExactly("a,9", "b,1");
     }
 
     @ParameterizedTest

@@ -414,12 +414,27 @@ class SyncWritersTest extends ApiContract {
         assertHolds(1);
     }
 
-    /** A bare marker is assumed to be written last, since the listing is that of an export which skips unchanged files. */
+    /** The listing is that of a whole export which skips unchanged files. */
     @Test
-    void markerThatIsCopiedBeforeAFileThatComesInOneRequestIsBelieved() {
+    @KnownBug("r4-client-3")
+    void markerThatIsCopiedBeforeAFileThatComesInOneRequestLoadsNoMixedTable() {
         loadOneAndCopyAllButTheLastPartOfTheNext(/* isEmptied= */ false);
+        pass(prefix(), "");
+        assertHolds(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void partThatFollowsAMarkerThatWasLoadedFailsEachPassUntilANewMarker(boolean isEmptied) throws Exception {
+        loadOneAndCopyAllButTheLastPartOfTheNext(isEmptied);
         assertThat(pass(prefix(), "")).isEqualTo(Result.UPLOADED);
-        assertThat(rows()).contains("k00,102", "k30,101");
+        s3.put(key(3), HEADER + rowsOf(2, 3));
+        assertThat(List.of(pass(prefix(), ""), pass(prefix(), ""))).containsOnly(Result.FAILED);
+        assertThat(messageOfPass(prefix(), "")).contains("may be partial");
+        awaitLaterServerTime();
+        s3.put(marker(), "night 2 again");
+        assertThat(pass(prefix(), "")).isEqualTo(Result.UPLOADED);
+        assertHolds(2);
     }
 
     /** SeaweedFS doesn't say when an upload began. */

@@ -211,25 +211,22 @@ final class UploadOperations {
         long own = earlier != null && earlier.outcome() instanceof Outcome.Opened cutShort
                 ? cutShort.base()
                 : table.version();
-        Long firstSeenAt = asked.options().ruleOptions().firstSeenAt();
-        return firstSeenAt == null ? own : Math.min(own, Math.max(firstSeenAt, earliestBase()));
+        return Math.min(
+                own, Objects.requireNonNullElse(asked.options().ruleOptions().firstSeenAt(), own));
     }
 
-    /** An upload from any earlier version may be refused, whatever its file. */
-    private long earliestBase() {
-        return Math.max(
-                Math.max(table.lineage().wholeAt(), table.snapshot().purgedThrough()),
-                Math.max(table.lineage().trail().forgottenThrough(), history.oldestVersion(table)));
-    }
-
+    /** It has no origin if the table no longer tells what came after its base. Its checks then refuse it. */
     private Upload opened(Upload asked, @Nullable Remembered earlier) {
         long version = baseFor(asked, earlier);
         Upload upload = asked.from(version, placement.settings(), node.settings());
         Origin origin = Origin.find(upload, table, history);
-        if (origin == null) {
+        OpenedAt at = momentFor(asked, earlier);
+        if (Objects.equals(asked.options().ruleOptions().firstSeenAt(), version)) {
+            at = at.backAt(version, table, history);
+        }
+        if (origin == null || at == null) {
             return upload.startingFrom(null);
         }
-        OpenedAt at = momentFor(asked, earlier);
         long lapsedMillis =
                 table.standing().lapsedAt(at.millis(), upload.policy().effectiveMergeHours());
         return upload.startingFrom(origin.opened(new Origin.Opening(version, table.version()), at, lapsedMillis));

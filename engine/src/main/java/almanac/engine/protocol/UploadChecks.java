@@ -16,6 +16,7 @@ import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Lineage;
 import almanac.format.snapshot.Table;
+import java.util.Objects;
 
 /** The refusals that follow from an upload's base, its guards and what was committed since. Builders run them early, and the committer last. */
 public final class UploadChecks {
@@ -73,6 +74,9 @@ public final class UploadChecks {
         requireSource(current);
         requireNoConflict(current);
         if (base < current.snapshot().purgedThrough() && !upload.outlastsPurges()) {
+            throw expired();
+        }
+        if (upload.origin() == null && Objects.equals(options.ruleOptions().firstSeenAt(), base)) {
             throw expired();
         }
         if (takesLaterMerges(current)

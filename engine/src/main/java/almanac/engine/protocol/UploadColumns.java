@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -275,15 +276,24 @@ public final class UploadColumns {
     }
 
     /**
-     * A file from before the opening may have the names of its own version, or may have been given today's. Nothing tells which, so each
-     * name that it uses must mean the same column either way.
+     * A file from before the opening may have the names of its own version, or may have been given today's. One that comes under a key
+     * with an earlier base may have been made before this try's names, or after. Nothing tells which, so each name that it uses must mean
+     * the same column either way.
      */
     private void requireOneMeaning(Table current, Naming naming, List<String> header) {
-        Long madeAt =
-                options.base() != null ? options.base() : options.ruleOptions().firstSeenAt();
-        if (madeAt == null || madeAt >= firstVersion()) {
-            return;
+        Long declared = options.base();
+        if (declared != null && declared < firstVersion()) {
+            requireMeaningAt(declared, declared, current, naming, header);
         }
+        // A sync has read the very bytes at its base, and an export has the names of its own version.
+        boolean isOfBase = Objects.equals(options.ruleOptions().firstSeenAt(), opening.first())
+                || plan instanceof UploadPlan.AsEdits;
+        if (opening.first() < opening.last() && !isOfBase) {
+            requireMeaningAt(opening.last(), opening.first(), current, naming, header);
+        }
+    }
+
+    private void requireMeaningAt(long version, long madeAt, Table current, Naming naming, List<String> header) {
         Map<String, Long> used = new LinkedHashMap<>();
         Map<Long, Rename> renames = renames(current);
         renames.forEach((id, rename) -> used.put(rename.from(), id));
@@ -294,7 +304,7 @@ public final class UploadColumns {
                 used.put(header.get(column), ids.get(column));
             }
         }
-        Naming then = new Naming(current.columns(), namesSince(current, madeAt).getFirst());
+        Naming then = new Naming(current.columns(), namesSince(current, version).getFirst());
         List<String> ambiguous = then.meaningOthers(used);
         if (!ambiguous.isEmpty()) {
             throw UploadChecks.conflict(

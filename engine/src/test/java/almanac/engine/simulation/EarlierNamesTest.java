@@ -129,11 +129,12 @@ class EarlierNamesTest {
     }
 
     @Test
-    void fileThatASyncSawBeforeASwapIsRefusedOnceItsBaseHasMovedPastThat() {
+    void fileThatASyncSawBeforeAFileThatSwappedNamesIsRefused() {
         play(scene -> {
             scene.replace("rename=a:b,b:a", "id,b,a", "k,1,2");
 
-            assertAmbiguous(() -> sendAsSyncThatFailedAtFirstVersion(scene), "a", "b");
+            assertRefused(ErrorCode.CONFLICT, () -> sendAsSyncThatFailedAtFirstVersion(scene));
+            assertThat(lines(scene)).containsExactly("id,b,a", "k,1,2");
         });
     }
 
