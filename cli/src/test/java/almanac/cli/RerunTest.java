@@ -111,8 +111,9 @@ class RerunTest {
     }
 
     @Test
-    void aPipeThatWasCutOffKeepsItsBaseAndItsRerunHasOneOutcome() throws Exception {
-        Table table = whereMergesDontStand("acme/cut-pipe", "sku,note\nk1,old\n");
+    void aCommandThatWasCutOffLeavesNoPartsOpenAndItsRerunHasOneOutcome() throws Exception {
+        Table table = cluster.client().table("acme/cut-pipe");
+        table.replace(Csv.of("sku,note\nk1,old\n"));
         String command = "acme/cut-pipe --from 'cat rerun-a.csv'";
         cut(command, "PUT \\S+/parts/", CutLink.Point.BEFORE_REQUEST).expect(Exit.UNAVAILABLE);
         table.merge(Csv.of("sku,note\nk9,merged\n"));
@@ -121,6 +122,77 @@ class RerunTest {
         assertThat(versionOf(command)).isEqualTo(3);
         assertThat(table.get("k9", 3).row()).isPresent();
         assertThat(table.uploads()).noneMatch(upload -> upload.state().equals("open"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cut-clash, --from 'cat rerun-a.csv' --on-clash file, ''",
+        "cut-edits, - --whole --overwrite-edits < <(cat rerun-a.csv), ''",
+        "cut-setting, - --whole < <(cat rerun-a.csv), overwrite_edits",
+        "cut-hours, --from 'cat rerun-a.csv', merge_hours"
+    })
+    void aPipeThatWasCutOffOverwritesLaterWritesOnlyIfItRestarts(String name, String way, String setting)
+            throws Exception {
+        Table table = cluster.client().table("acme", name);
+        table.replace(Csv.of("sku,note\nk1,old\n"));
+        if (!setting.isEmpty()) {
+            table.configure(Map.of(setting, setting.equals("merge_hours") ? (Object) 0 : true));
+        }
+        String command = table.name() + " " + way;
+        cut(command, "PUT \\S+/parts/", CutLink.Point.BEFORE_REQUEST).expect(Exit.UNAVAILABLE);
+        if (setting.equals("merge_hours")) {
+            table.merge(Csv.of("sku,note\nk1,later\n"));
+        } else {
+            table.patch("k1", Map.of("note", "later"));
+        }
+
+        assertThat(upload(command).expect(Exit.OUTCOME_UNKNOWN).err()).contains("was cut off", "--restart");
+        assertThat(table.get("k1", versionOf(command + " --restart")).row())
+                .contains(Map.of("sku", "k1", "note", "a"));
+        assertThat(versionOf(command)).isEqualTo(4);
+    }
+
+    @Test
+    void aCommandsRerunErasesNoLaterMergeThoughARunInBetweenWasCutOff() throws Exception {
+        Table table = cluster.client().table("acme/twice-stopped");
+        String command = "acme/twice-stopped --merge --from 'cat twice-stopped'";
+        almanac.write("twice-stopped", "sku,note\nk1,5\" a\nk2,b\n");
+        loseReply(command);
+        almanac.write("twice-stopped", "sku,note\nk2,b\nk1,5\" a\n");
+        cut(command, COMMIT, CutLink.Point.BEFORE_REQUEST).expect(Exit.OUTCOME_UNKNOWN);
+        table.merge(Csv.of("sku,note\nk1,later\n"));
+        almanac.write("twice-stopped", "sku,note\nk2,b\nk1,5\" a\n\n");
+
+        assertThat(upload(command).expect(Exit.OUTCOME_UNKNOWN).err()).contains("may have been saved", "--restart");
+        assertThat(table.info().version()).isEqualTo(2);
+        assertThat(versionOf(command + " --restart")).isEqualTo(3);
+        assertThat(versionOf(command)).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "back-path, back-path, OK",
+        "back-from, --from 'cat back-from', OK",
+        "back-pipe, - < <(cat back-pipe), OUTCOME_UNKNOWN"
+    })
+    void aValueThatChangesBackIsNotDroppedAfterTwoRunsWithoutAnOutcome(String name, String way, Exit exit)
+            throws Exception {
+        Table table = cluster.client().table("acme", name);
+        table.replace(Csv.of("sku,note\nk1,old\n"));
+        String command = table.name() + " --merge " + way;
+        almanac.write(name, "sku,note\nk1,a\n");
+        cut(command, COMMIT, CutLink.Point.BEFORE_REQUEST).expect(Exit.OUTCOME_UNKNOWN);
+        almanac.write(name, "sku,note\nk1,b\n");
+        loseReply(command);
+        Installation.await("the commit has landed", () -> table.info().version() == 2);
+        almanac.write(name, "sku,note\nk1,a\n");
+
+        upload(command).expect(exit);
+        if (exit != Exit.OK) {
+            upload(command + " --restart").expect(Exit.OK);
+        }
+        assertThat(table.info().version()).isEqualTo(3);
+        assertThat(table.get("k1", 3).row()).contains(Map.of("sku", "k1", "note", "a"));
     }
 
     @ParameterizedTest
@@ -185,7 +257,7 @@ class RerunTest {
                 almanac.start(Map.of("XDG_STATE_HOME", state.toString(), "SLOW", "yes"), "upload " + command);
         try {
             Installation.await("its upload is open", () -> table.uploads().size() == 2);
-            assertThat(upload(command).expect(Exit.OK).err()).doesNotContain("Taking the base");
+            assertThat(upload(command).expect(Exit.OK).err()).doesNotContain("Carrying on");
         } finally {
             almanac.write("two-pipes.go", "");
         }
@@ -269,9 +341,10 @@ class RerunTest {
 
     @Test
     void aPipeThatDiffersOnlyBeyondWhatACutOneBroughtDoesNotTakeItsBase() throws Exception {
-        Table table = whereMergesDontStand("acme/alike-pipe", "sku,note\nlast,old\n");
+        Table table = cluster.client().table("acme/alike-pipe");
+        table.replace(Csv.of("sku,note\nlast,old\n"));
         almanac.write("alike.csv", "sku,note\n" + rows(120));
-        String command = "acme/alike-pipe - --whole --part-size 1 --parallel 1 < <(cat alike.csv; echo last,%s)";
+        String command = "acme/alike-pipe - --merge --part-size 1 --parallel 1 < <(cat alike.csv; echo last,%s)";
         cut(command.formatted("cut"), "PUT \\S+/parts/", CutLink.Point.BEFORE_REQUEST)
                 .expect(Exit.UNAVAILABLE);
         table.merge(Csv.of("sku,note\nlast,merged\n"));
@@ -282,12 +355,13 @@ class RerunTest {
 
     @Test
     void anotherProgramsPipeDoesNotTakeTheBaseOfOneThatWasCutOff() throws Exception {
-        Table table = whereMergesDontStand("acme/next-pipe", "sku,note\nk1,old\n");
-        cut("acme/next-pipe - --whole < <(cat rerun-b.csv)", "PUT \\S+/parts/", CutLink.Point.BEFORE_REQUEST)
+        Table table = cluster.client().table("acme/next-pipe");
+        table.replace(Csv.of("sku,note\nk1,old\n"));
+        cut("acme/next-pipe - --merge < <(cat rerun-b.csv)", "PUT \\S+/parts/", CutLink.Point.BEFORE_REQUEST)
                 .expect(Exit.UNAVAILABLE);
         table.merge(Csv.of("sku,note\nk1,merged\n"));
 
-        long version = versionOf("acme/next-pipe - --whole < <(cat rerun-a.csv)");
+        long version = versionOf("acme/next-pipe - --merge < <(cat rerun-a.csv)");
         assertThat(table.get("k1", version).row()).contains(Map.of("sku", "k1", "note", "a"));
     }
 
@@ -391,32 +465,6 @@ class RerunTest {
 
         assertThat(table.info().version()).isEqualTo(3);
         assertThat(table.get("k1", 3).row()).contains(Map.of("sku", "k1", "note", "tuesday"));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"'', 2", "--merge, 2", "--duplicates last, 3"})
-    void theSameRowsInAnotherOrderAreACommandsRerunUnlessTheOrderCounts(String option, long version) throws Exception {
-        Table table = cluster.client().table("acme", "reordered" + option.length());
-        table.replace(Csv.of("sku,note\nk1,old\n"));
-        String command = table.name() + " --from 'cat reordered' " + option;
-        almanac.write("reordered", "sku,note\nk1,a\nk2,b\n");
-        loseReply(command);
-        almanac.write("reordered", "sku,note\nk2,b\nk1,a\n");
-
-        assertThat(versionOf(command)).isEqualTo(version);
-        assertThat(table.info().version()).isEqualTo(version);
-        assertThat(versionOf(command)).isEqualTo(version + 1);
-    }
-
-    @Test
-    void theSameRowsInAnotherOrderAreNotCommittedTwiceInOneRequest() throws Exception {
-        String command = "acme/reordered-lines --format jsonl --from 'cat reordered.jsonl'";
-        almanac.write("reordered.jsonl", "{\"sku\":\"k1\"}\n{\"sku\":\"k2\"}\n");
-        loseReply(command);
-        almanac.write("reordered.jsonl", "{\"sku\":\"k2\"}\n{\"sku\":\"k1\"}\n");
-
-        assertThat(upload(command).expect(Exit.OUTCOME_UNKNOWN).err()).contains("another order", "--restart");
-        assertThat(versionOf(command + " --restart")).isEqualTo(2);
     }
 
     @Test

@@ -20,9 +20,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Order;
@@ -227,7 +224,9 @@ class RetryMatrixTest {
 
     /** A write of which the cluster had nothing simply comes after the change. One that had its base must respect it. */
     private static void judgeFirstOutcome(Case test, Table table, Told outcome, State before, State after) {
-        boolean hadBase = test.shape() != Shape.ONE_REQUEST && test.cut() != Cut.BEFORE_ITS_BASE;
+        // A command that was cut off has no bytes to be known by, so it runs again as a new upload.
+        boolean isCutPipe = test.name().contains("--from") && test.cut() == Cut.MID_BODY;
+        boolean hadBase = test.shape() != Shape.ONE_REQUEST && test.cut() != Cut.BEFORE_ITS_BASE && !isCutPipe;
         boolean isMerge = test.name().contains("merge");
         boolean meetsMerge = test.change() == Change.MERGE
                 && (hadBase || isMerge || test.name().startsWith("undo"));
@@ -255,10 +254,8 @@ class RetryMatrixTest {
     /** An upload that is still open passes by the rules of its opening. For the columns, a base is enough. */
     private static Told behindGate(Case test, Table table, boolean hadBase, State before) {
         Told committed = new Told.Committed(before.version() + 1);
-        // A pipe that was cut off keeps its base, but not its parts.
-        boolean isCutPipe = test.name().contains("--from") && test.cut() == Cut.MID_BODY;
         boolean opensParts = test.shape() == Shape.PARTS || test.name().contains("--part-size");
-        if (test.name().matches("(delete|restore|undo|drop|add|table)\\b.*") || (hadBase && opensParts && !isCutPipe)) {
+        if (test.name().matches("(delete|restore|undo|drop|add|table)\\b.*") || (hadBase && opensParts)) {
             return committed;
         }
         if (test.change() == Change.NEW_RULE) {
@@ -303,22 +300,9 @@ class RetryMatrixTest {
     }
 
     private List<DynamicTest> sideBySide(List<Case> cases, int atOnce) {
-        List<DynamicTest> tests = new ArrayList<>();
-        try (colleague;
-                ExecutorService threads = Executors.newFixedThreadPool(atOnce)) {
-            for (Case test : cases) {
-                String name = test.name() + ", cut " + test.cut() + ", then " + test.change();
-                Future<?> played = threads.submit(() -> {
-                    play(test);
-                    return null;
-                });
-                tests.add(DynamicTest.dynamicTest(name, () -> {
-                    if (played.state() != Future.State.SUCCESS) {
-                        throw new AssertionError(name + ": " + played.exceptionNow(), played.exceptionNow());
-                    }
-                }));
-            }
+        try (colleague) {
+            return SideBySide.play(
+                    cases, atOnce, test -> test.name() + ", cut " + test.cut() + ", then " + test.change(), this::play);
         }
-        return tests;
     }
 }

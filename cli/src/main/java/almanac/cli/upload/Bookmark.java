@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives all runs of one command one idempotency key, until one of them has told its user the key's outcome. The key is saved
  * before it is sent. It is all that a later run needs, since the cluster keeps the base, the parts and the outcome under it.
+ * Only a run with the same bytes takes an earlier run's key.
  */
 final class Bookmark {
     enum Use {
@@ -46,6 +47,7 @@ final class Bookmark {
             Unsettled.Command command,
             boolean isOfFolder,
             String newKey,
+            @Nullable Long version,
             Use use,
             Output output)
             throws IOException {
@@ -63,7 +65,7 @@ final class Bookmark {
                 build,
                 command,
                 null,
-                null,
+                version,
                 isOfFolder ? Boolean.FALSE : null,
                 null);
     }
@@ -75,7 +77,7 @@ final class Bookmark {
         }
         List<Unsettled> all = readable();
         if (upload.command().stamp() == null) {
-            all = save(this::enterPipe);
+            all = save(this::hold);
         } else if (sameCommandIn(all) == null) {
             // Of two runs that start at once, the second finds the first here.
             all = save(uploads -> {
@@ -93,28 +95,42 @@ final class Bookmark {
                 : alikeIn(all).stream().filter(other -> other.content() != null).toList();
     }
 
+    /** Whether an earlier run had these bytes. */
+    boolean recognises(String content) {
+        return lookalikes.stream().anyMatch(other -> content.equals(other.content()));
+    }
+
     /** Saves which bytes these are. Returns true if they are an earlier run's, whose key this one has from now on. */
-    boolean identify(String content, @Nullable String rows) throws IOException {
+    boolean identify(String content) throws IOException {
         Unsettled earlier = lookalikes.stream()
                 .filter(other -> content.equals(other.content()))
                 .findAny()
                 .orElse(null);
+        List<Unsettled> rewritten = lookalikes.stream()
+                .filter(other ->
+                        other.command().stamp() != null && other.command().hasOriginOf(upload.command()))
+                .toList();
         lookalikes = List.of();
         if (earlier == null) {
-            upload = upload.with(content, rows);
-            save(this::enter);
+            upload = upload.with(content);
+            save(uploads -> {
+                // Should their bytes come back, they are newer than these.
+                uploads.removeAll(rewritten);
+                enter(uploads);
+            });
         } else {
-            mayBeNew = earlier.mayPrecede(upload.command());
-            become(earlier);
+            endUnwritten();
+            mayBeNew = earlier.mayPrecede(upload.command(), file.read());
+            carryOn(earlier);
         }
         return earlier != null;
     }
 
-    /** The earlier runs of this very {@code --from} command that may have committed. Ask before {@link #identify}. */
-    List<Unsettled> earlierRunsOfCommand() throws IOException {
+    /** The earlier runs of this {@code --from} command, or of any bare pipe with these options, that have stopped without an outcome. */
+    List<Unsettled> stoppedRuns() throws IOException {
         List<Unsettled> runs = new ArrayList<>();
-        for (Unsettled other : lookalikes) {
-            if (other.command().origin() != null
+        for (Unsettled other : isFoundAgain() ? file.read() : List.<Unsettled>of()) {
+            if (isAlike(other)
                     && other.command().hasOriginOf(upload.command())
                     && !other.mayBeForgottenBy(cluster)
                     && !UnsettledFile.isHeld(other.key())) {
@@ -124,11 +140,20 @@ final class Bookmark {
         return runs;
     }
 
-    /** Gives this run the key of an earlier one, in place of its own. */
-    void become(Unsettled earlier) {
-        lookalikes = List.of();
-        endUnwritten();
-        carryOn(earlier);
+    boolean restarts() {
+        return use == Use.RESTART;
+    }
+
+    /** Ends the records of other runs, so that no later one takes their keys. */
+    void forget(List<Unsettled> runs) throws IOException {
+        if (!runs.isEmpty()) {
+            save(uploads -> uploads.removeAll(runs));
+        }
+    }
+
+    /** Its own record, which is that of the first run if this is a rerun. */
+    Unsettled upload() {
+        return upload;
     }
 
     void endCommitted() {
@@ -150,9 +175,9 @@ final class Bookmark {
         }
     }
 
-    /** For a pipe that brought no file. A base that an earlier run has left it stays for the next. */
+    /** For a pipe that brought no file. */
     void endUnsent() {
-        if (!isOneRequest() && !isRerun) {
+        if (!isRerun) {
             endUnwritten();
         }
     }
@@ -271,31 +296,9 @@ final class Bookmark {
         return !isOwn(other) && other.isOf(cluster.id()) && other.command().mayBe(upload.command());
     }
 
-    /**
-     * A pipe that was cut off has no content to be known by, and has committed nothing. The next run of its command takes its key, for
-     * the sake of the base. A bare pipe has no command, so it is a new upload, and is entered only once its content is known.
-     */
-    private void enterPipe(List<Unsettled> uploads) throws IOException {
-        if (upload.command().origin() == null) {
-            return;
-        }
-        for (Unsettled other : alikeIn(uploads)) {
-            if (other.content() == null
-                    && other.command().hasOriginOf(upload.command())
-                    && !other.mayBeForgottenBy(cluster)
-                    && UnsettledFile.tryToHold(other.key())) {
-                takeBaseOf(other, uploads);
-                return;
-            }
-        }
+    /** A pipe is entered before its content is known, so that the next run learns when it began, and whether it still runs. */
+    private void hold(List<Unsettled> uploads) throws IOException {
         var _ = UnsettledFile.tryToHold(upload.key());
-        enter(uploads);
-    }
-
-    private void takeBaseOf(Unsettled cut, List<Unsettled> uploads) {
-        output.remark(
-                "Taking the base of the run at " + cut.begun() + ", which was cut off. --restart takes a new one.");
-        upload = cut.inOneRequest();
         enter(uploads);
     }
 

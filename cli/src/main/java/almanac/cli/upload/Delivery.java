@@ -29,6 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
  * <ol>
  *   <li>It has the cluster fix the base under the {@link Bookmark}'s key, before any reading.
  *   <li>It saves the content's fingerprint, and takes an earlier run's key if that had the same. If no earlier run can have, it sends parts meanwhile.
+ *       A pipe with other bytes first settles the runs that stopped before it.
  *   <li>It sends what the cluster lacks, and asks for the commit.
  *   <li>It reports the outcome that the cluster has recorded. Nothing else ends the bookmark.
  * </ol>
@@ -45,6 +46,7 @@ final class Delivery {
     private final Output output;
     private final Progress progress;
     private final TableName table;
+    private final LaterWrites laterWrites;
 
     /** Throws if a folder no longer has the files that it had. */
     private final InParts.Step requireSameFiles;
@@ -60,12 +62,13 @@ final class Delivery {
     /** Saves the fingerprint of files whose parts are being sent. */
     private @Nullable CompletableFuture<?> identifying;
 
-    Delivery(TableName table, Bookmark bookmark, Output output, Progress progress, InParts.Step requireSameFiles) {
+    Delivery(LaterWrites laterWrites, Bookmark bookmark, Output output, Progress progress, InParts.Step requireSameFiles) {
+        this.laterWrites = laterWrites;
         this.requireSameFiles = requireSameFiles;
         this.bookmark = bookmark;
         this.output = output;
         this.progress = progress;
-        this.table = table;
+        this.table = laterWrites.table().name();
     }
 
     /** Throws any outcome but a commit. The caller ends the bookmark of that, once it has shown the result. */
@@ -119,6 +122,9 @@ final class Delivery {
             identify(file);
         }
         discardOpened();
+        if (bookmark.mayBeNew() && !file.hasOutcome(bookmark.key())) {
+            requireUnfollowed();
+        }
         file.fixBase(bookmark.key());
         requireSameFiles.run();
         hasAskedToCommit = true;
@@ -167,87 +173,47 @@ final class Delivery {
     Outcome<UploadResult> fromPipe(Transfer pipe, boolean mayGoInParts, Runnable guard)
             throws IOException, InterruptedException {
         beforeReading(() -> pipe.fixBase(bookmark.key()));
-        if (mayGoInParts && !bookmark.isOneRequest()) {
+        if (mayGoInParts) {
             beforeReading(() -> open(pipe));
         }
+        InParts.Step beginAnew = () -> {
+            guard.run();
+            new StoppedRuns(bookmark, laterWrites, pipe, mayGoInParts).settle(output);
+        };
         boolean isCuttable;
         try {
-            if (!bookmark.awaitsContent()) {
-                guard.run();
+            boolean mayBeRerun = bookmark.awaitsContent();
+            if (!mayBeRerun) {
+                beginAnew.run();
             }
             isCuttable = mayGoInParts && pipe.isCsv();
-            if (!isCuttable || bookmark.isOneRequest() || bookmark.awaitsContent() || pipe.mayBeForSpreadsheet()) {
-                boolean isGuarded = !bookmark.awaitsContent();
+            if (!isCuttable || mayBeRerun || pipe.mayBeForSpreadsheet()) {
                 pipe.spool();
                 pipe.checkLastLine();
                 pipe.checkApostrophes();
-                List<Unsettled> earlierRuns = bookmark.earlierRunsOfCommand();
-                UploadResult saved = savedInAnotherOrder(earlierRuns, pipe, isCuttable);
-                if (saved != null) {
-                    return new Outcome.Committed<>(saved);
+                // Before the content is saved, or a rerun would carry this one on.
+                if (mayBeRerun && !bookmark.recognises(contentOf(pipe))) {
+                    beginAnew.run();
                 }
-                if (!identify(pipe) && !isGuarded) {
-                    earlierRuns.forEach(earlier -> output.remark("The run of this command at " + earlier.begun()
-                            + " may have been saved. Its output was different, so this is a new upload."));
-                    guard.run();
-                }
+                identify(pipe);
             }
         } catch (Failure | IOException unsent) {
             discardOpened();
             bookmark.endUnsent();
             throw unsent;
         }
-        if (mayGoInParts && bookmark.isOneRequest()) {
-            // The run that was cut off has left its parts open, which would hold up purges.
-            discardOpened();
-            var _ = Outcome.of(() -> open(pipe));
-        }
         return isCuttable && !bookmark.isOneRequest() ? finish(pipe, open(pipe)) : inOneRequest(pipe);
     }
 
-    /** A query without an order may give its rerun the same rows in another. If an earlier run has committed those, this becomes it. */
-    private @Nullable UploadResult savedInAnotherOrder(List<Unsettled> earlierRuns, Transfer pipe, boolean isCuttable)
-            throws IOException, InterruptedException {
-        String content = contentOf(pipe);
-        String rows = pipe.fingerprintOfRows();
-        if (rows == null || earlierRuns.stream().anyMatch(earlier -> content.equals(earlier.content()))) {
-            return null;
+    /** Under the first run's key these bytes would lose to whatever came since, which is wrong if they are a job's next file. */
+    private void requireUnfollowed() {
+        if (laterWrites.follow(bookmark.upload(), /* hasCommitted= */ false)) {
+            throw new Failure(
+                    Exit.OUTCOME_UNKNOWN,
+                    "the run at " + bookmark.upload().begun()
+                            + " had these bytes and got no outcome, and another upload may have followed: see `almanac history`."
+                            + "\nThis run has saved nothing. To upload the file now, over whatever came since, add --restart");
         }
-        for (Unsettled earlier : earlierRuns) {
-            if (!rows.equals(earlier.rows())) {
-                continue;
-            }
-            UploadResult saved = isCuttable ? savedInParts(earlier, pipe) : null;
-            if (saved != null) {
-                discardOpened();
-                bookmark.become(earlier);
-                return saved;
-            }
-            if (pipe.hasOutcome(earlier.key())) {
-                throw hasEnded(earlier);
-            }
-        }
-        return null;
-    }
-
-    /** Null unless that run's parts were committed. It waits for a commit that has begun. */
-    private static @Nullable UploadResult savedInParts(Unsettled earlier, Transfer pipe) throws InterruptedException {
-        try {
-            Upload upload = pipe.open(earlier.key() + OF_PARTS);
-            return isOpen(upload.status()) ? null : upload.await(_ -> {});
-        } catch (RefusedException _) {
-            return null;
-        }
-    }
-
-    /** The cluster tells the outcome of one request only to the same bytes. */
-    private Failure hasEnded(Unsettled earlier) {
-        bookmark.endUnwritten();
-        return new Failure(
-                Exit.OUTCOME_UNKNOWN,
-                "the run of this command at " + earlier.begun()
-                        + " had the same rows in another order, and has ended without telling you: see `almanac"
-                        + " history`.\nIf it was saved, nothing is left to do. To upload the rows again, add --restart");
     }
 
     /** A refusal may be the work of an earlier run's commit, so it waits until the content has told. The key keeps it. */
@@ -265,12 +231,10 @@ final class Delivery {
         }
     }
 
-    private boolean identify(InParts files) throws IOException {
-        boolean isRerun = bookmark.identify(contentOf(files), files.fingerprintOfRows());
-        if (isRerun) {
+    private void identify(InParts files) throws IOException {
+        if (bookmark.identify(contentOf(files))) {
             discardOpened();
         }
-        return isRerun;
     }
 
     private static String contentOf(InParts files) throws IOException {
@@ -321,6 +285,9 @@ final class Delivery {
     /** The refusal of one request is never the upload's outcome, since another run may have committed it. */
     private Outcome<UploadResult> finish(InParts files, Upload upload) throws IOException, InterruptedException {
         try {
+            if (bookmark.mayBeNew() && isOpen(upload.status())) {
+                requireUnfollowed();
+            }
             close(files, upload);
         } catch (RefusedException refused) {
             return new Outcome.Unknown<>(refused);
@@ -377,6 +344,10 @@ final class Delivery {
 
     private void giveUp(Upload upload, Failure why) {
         obstacle = why;
+        abortIfOpen(upload);
+    }
+
+    static void abortIfOpen(Upload upload) {
         try {
             if (isOpen(upload.status())) {
                 upload.abort();
@@ -429,7 +400,7 @@ final class Delivery {
         return failure.code().equals("storage_full");
     }
 
-    private static boolean isOpen(UploadStatus status) {
+    static boolean isOpen(UploadStatus status) {
         return status.state().equals("open");
     }
 

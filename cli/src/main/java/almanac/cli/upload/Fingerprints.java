@@ -9,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32;
@@ -55,46 +54,6 @@ final class Fingerprints {
         public void reset() {
             high.reset();
             low.reset();
-        }
-    }
-
-    /** Of a text's rows, in any order. A line break within quotes ends no row. */
-    static final class OfRows implements Checksum {
-        private final Running row = new Running();
-        private boolean isInQuotes;
-        private long sum;
-
-        @Override
-        public void update(int value) {
-            update(new byte[] {(byte) value}, 0, 1);
-        }
-
-        @Override
-        public void update(byte[] bytes, int offset, int length) {
-            int from = offset;
-            for (int at = offset; at < offset + length; at++) {
-                isInQuotes ^= bytes[at] == '"';
-                if (bytes[at] == '\n' && !isInQuotes) {
-                    row.update(bytes, from, at - from);
-                    sum = getValue();
-                    row.reset();
-                    from = at + 1;
-                }
-            }
-            row.update(bytes, from, offset + length - from);
-        }
-
-        /** A CRC is linear, so it is mixed first. Otherwise two rows that swap a cell might keep their sum. */
-        @Override
-        public long getValue() {
-            return sum + new SplittableRandom(row.getValue()).nextLong();
-        }
-
-        @Override
-        public void reset() {
-            row.reset();
-            isInQuotes = false;
-            sum = 0;
         }
     }
 

@@ -7,7 +7,6 @@ import almanac.client.UploadResult;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** The steps of an upload in parts, which a later run can take up. {@link Delivery} puts them in order. */
 interface InParts {
@@ -19,11 +18,6 @@ interface InParts {
 
     /** Of the content, which this reads through. */
     long fingerprint() throws IOException;
-
-    /** Of the rows in any order, where a rerun may bring them in another. Ask after {@link #fingerprint}. */
-    default @Nullable String fingerprintOfRows() {
-        return null;
-    }
 
     boolean isSlowToRead() throws IOException;
 

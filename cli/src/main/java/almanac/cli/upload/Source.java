@@ -45,9 +45,6 @@ final class Source implements AutoCloseable {
     /** Of standard input, if that is a file. It is read like a pipe, but may change like any file. */
     private Optional<String> inputStamp = Optional.empty();
 
-    /** Of what has been read of a command's output. Null for any other source. */
-    private Fingerprints.@Nullable OfRows rows;
-
     private Source(
             String name,
             InputStream bytes,
@@ -90,11 +87,7 @@ final class Source implements AutoCloseable {
                 shell.environment().compute(name, (_, _) -> callers.isEmpty() ? null : callers);
             }
         }
-        Fingerprints.OfRows rows = new Fingerprints.OfRows();
-        InputStream bytes = new CheckedInputStream(new CommandOutput(shell), rows);
-        Source output = new Source("the command's output", bytes, null, format, /* mayEndUnnoticed= */ false);
-        output.rows = rows;
-        return output;
+        return new Source("the command's output", new CommandOutput(shell), null, format, /* mayEndUnnoticed= */ false);
     }
 
     /** Another pass over a file. */
@@ -136,12 +129,6 @@ final class Source implements AutoCloseable {
             requireUnchanged();
         }
         return piped.getChecksum().getValue();
-    }
-
-    /** Null unless it is a command's output. Ask after {@link #fingerprint}. */
-    @Nullable
-    String fingerprintOfRows() {
-        return rows == null ? null : Long.toHexString(rows.getValue());
     }
 
     /** Whether it is a pipe whose writer may fail without a sign. */

@@ -143,12 +143,6 @@ final class Transfer implements InParts {
         return table.hasOutcome(UploadOptions.DEFAULT.idempotencyKey(idempotencyKey));
     }
 
-    /** Where the first or the last of a key's rows wins, another order is another file. */
-    @Override
-    public @Nullable String fingerprintOfRows() {
-        return query.getOrDefault("duplicates", "").matches("first|last") ? null : source.fingerprintOfRows();
-    }
-
     @Override
     public long fingerprint() throws IOException {
         return source.fingerprint();

@@ -4,6 +4,7 @@ import almanac.client.ClusterInfo;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param windowSeconds for how long the cluster kept outcomes when the upload began
  * @param build of the program that began it
  * @param content a digest of its bytes. Until this is saved, nothing is sent that could commit
- * @param rows of a command's output: a digest of its rows in any order
- * @param isOneRequest true if it has taken over the base of a pipe that was cut off, and so can't use that one's parts.
- *     False for a folder, which is listed again between its last byte and its commit. Null if its files decide
+ * @param version the table's, from before its base was fixed. Null if the cluster didn't say, and in a record of release 0.4.0
+ * @param isOneRequest false for a folder, which is listed again between its last byte and its commit. Null if its files decide.
+ *     True only for some pipes of release 0.4.0
  * @param isFollowed of a pipe without an origin: this user has committed another upload since
  */
 record Unsettled(
@@ -27,7 +28,7 @@ record Unsettled(
         String build,
         Command command,
         @Nullable String content,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String rows,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long version,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isOneRequest,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isFollowed) {
 
@@ -66,24 +67,9 @@ record Unsettled(
         }
     }
 
-    Unsettled with(String digest, @Nullable String ofRows) {
+    Unsettled with(String digest) {
         return new Unsettled(
-                key,
-                cluster,
-                line,
-                begunMillis,
-                windowSeconds,
-                build,
-                command,
-                digest,
-                ofRows,
-                isOneRequest,
-                isFollowed);
-    }
-
-    Unsettled inOneRequest() {
-        return new Unsettled(
-                key, cluster, line, begunMillis, windowSeconds, build, command, content, rows, true, isFollowed);
+                key, cluster, line, begunMillis, windowSeconds, build, command, digest, version, isOneRequest, isFollowed);
     }
 
     /** This record, once a later upload that doesn't supersede it is known to be committed. */
@@ -98,15 +84,24 @@ record Unsettled(
                         build,
                         command,
                         content,
-                        rows,
+                        version,
                         isOneRequest,
                         true)
                 : this;
     }
 
-    /** Whether a run with these very bytes may be a job's next upload, as when a value changes back, and no rerun. */
-    boolean mayPrecede(Command run) {
-        return !command.hasOriginOf(run) || Boolean.TRUE.equals(isFollowed);
+    /**
+     * Whether a run with these very bytes may be a job's next upload, as when a value changes back, and no rerun.
+     *
+     * @param others this user's other uploads without an outcome
+     */
+    boolean mayPrecede(Command run, List<Unsettled> others) {
+        return !command.hasOriginOf(run)
+                || Boolean.TRUE.equals(isFollowed)
+                || others.stream()
+                        .anyMatch(later -> later.begunMillis > begunMillis
+                                && later.content != null
+                                && (command.origin() == null || command.hasOriginOf(later.command)));
     }
 
     Instant begun() {

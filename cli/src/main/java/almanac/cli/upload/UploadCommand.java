@@ -114,6 +114,10 @@ public final class UploadCommand extends TableCommand {
     private List<Path> files = List.of();
 
     private @Nullable String firstKey;
+
+    /** The table's version before any base was fixed under that key, if the cluster has told it. */
+    private @Nullable Long firstVersion;
+
     private boolean hasBookmark;
 
     /** A run that fails before it has its bookmark can't say that nothing was written, if an earlier one may have. */
@@ -214,7 +218,7 @@ public final class UploadCommand extends TableCommand {
     }
 
     private Delivery delivery(Table table, Bookmark bookmark, Progress progress) {
-        return new Delivery(table.name(), bookmark, output, progress, () -> folders.requireSameListing(paths, files));
+        return new Delivery(new LaterWrites(table, options), bookmark, output, progress, () -> folders.requireSameListing(paths, files));
     }
 
     private Bookmark bookmark(Table table, ClusterInfo cluster, @Nullable String stamp) throws IOException {
@@ -228,8 +232,9 @@ public final class UploadCommand extends TableCommand {
                 typedOptions,
                 stamp,
                 origin == null ? null : HexFormat.of().formatHex(Sha256.of(origin)));
+        String key = firstKey(table);
         Bookmark bookmark = new Bookmark(
-                UnsettledFile.of(table.name()), cluster, command, !files.equals(paths), firstKey(table), use(), output);
+                UnsettledFile.of(table.name()), cluster, command, !files.equals(paths), key, firstVersion, use(), output);
         bookmark.open();
         hasBookmark = true;
         return bookmark;
@@ -239,6 +244,9 @@ public final class UploadCommand extends TableCommand {
     private String firstKey(Table table) {
         if (firstKey == null) {
             firstKey = idempotencyKey.given().orElseGet(() -> beforeBookmark(table::newIdempotencyKey));
+            if (!options.dryRun && idempotencyKey.given().isEmpty()) {
+                firstVersion = new LaterWrites(table, options).presentVersion();
+            }
         }
         return firstKey;
     }
@@ -305,7 +313,7 @@ public final class UploadCommand extends TableCommand {
         }
         requireNoSuccessor(table, bookmark, result.version());
         if (bookmark.mayBeNew()) {
-            requireCurrent(table, result.version());
+            requireCurrent(table, bookmark, result.version());
         } else if (bookmark.isRetry()) {
             remarkIfOutdated(table, result.version());
         }
@@ -339,9 +347,9 @@ public final class UploadCommand extends TableCommand {
     }
 
     /** A rerun and a new upload of the same bytes come to the same only while no other upload has followed the first. */
-    private static void requireCurrent(Table table, long version) {
+    private void requireCurrent(Table table, Bookmark bookmark, long version) {
         try {
-            if (isLastUpload(table, version)) {
+            if (!new LaterWrites(table, options).follow(bookmark.upload(), /* hasCommitted= */ true)) {
                 return;
             }
         } catch (AlmanacClientException _) {

@@ -1,0 +1,98 @@
+package almanac.cli.upload;
+
+import almanac.client.AlmanacClientException;
+import almanac.client.HistoryEntry;
+import almanac.client.OnClash;
+import almanac.client.Page;
+import almanac.client.Paging;
+import almanac.client.RefusedException;
+import almanac.client.Table;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Tells from a table's history whether others have written since an earlier run began. What it can't tell counts as a yes. */
+record LaterWrites(Table table, FileOptions options) {
+    private static final int PAGE_COMMITS = 1000;
+    private static final int MOST_COMMITS = 20 * PAGE_COMMITS;
+
+    /** For a new run's record. Ask before its base is fixed. Null if the cluster doesn't say, which must not stop an upload that mends a table. */
+    @Nullable
+    Long presentVersion() {
+        try {
+            return table.history(Paging.first(1)).items().getFirst().version();
+        } catch (AlmanacClientException failure) {
+            return isOfNoTable(failure) ? Long.valueOf(0) : null;
+        }
+    }
+
+    /**
+     * Whether an upload, a change of columns or a drop has followed the run's start. Edits count if this command overwrites them.
+     *
+     * @param hasCommitted whether one of those commits is the run's own
+     */
+    boolean follow(Unsettled run, boolean hasCommitted) {
+        Long begunAt = run.version();
+        if (begunAt == null) {
+            return true;
+        }
+        try {
+            boolean editsCount = overwritesEdits();
+            int others = hasCommitted ? -1 : 0;
+            int read = 0;
+            for (Page<HistoryEntry> page = table.history(Paging.first(PAGE_COMMITS));
+                    page != null && read < MOST_COMMITS;
+                    page = page.next().orElse(null)) {
+                for (HistoryEntry commit : page.items()) {
+                    read++;
+                    if (commit.version() > begunAt && counts(commit, editsCount) && ++others > 0) {
+                        return true;
+                    }
+                    if (commit.version() <= begunAt + 1) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        } catch (RefusedException refused) {
+            return begunAt > 0 || !isOfNoTable(refused);
+        }
+    }
+
+    /** Whether the file ends edits or merges from before its base, by the command's options or the table's settings. */
+    boolean areOverwritten() {
+        return options.overwriteMerges
+                || overwritesEdits()
+                || (!options.merge && !options.asEdits && setting("merge_hours").equals("0"));
+    }
+
+    private static boolean counts(HistoryEntry commit, boolean editsCount) {
+        return switch (commit.action()) {
+            case "edit" -> editsCount;
+            case "expiry" -> false;
+            default -> true;
+        };
+    }
+
+    private boolean overwritesEdits() {
+        boolean losesClashes =
+                options.onClash != null ? options.onClash == OnClash.FILE : setting("on_clash").equals("file");
+        return losesClashes
+                || Objects.requireNonNullElseGet(
+                        options.overwriteEdits, () -> setting("overwrite_edits").equals("true"));
+    }
+
+    private String setting(String name) {
+        try {
+            return table.info().json().path("settings").path(name).asString("");
+        } catch (RefusedException refused) {
+            if (!isOfNoTable(refused)) {
+                throw refused;
+            }
+            return "";
+        }
+    }
+
+    private static boolean isOfNoTable(AlmanacClientException failure) {
+        return failure.code().equals("table_not_found");
+    }
+}
