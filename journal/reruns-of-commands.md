@@ -1,6 +1,6 @@
 # What the rerun of a command or a pipe is
 
-A model wrote this page and the code. Another model reversed its first choice, as the last section tells.
+Models wrote this page and the code. Its first two choices were both reversed: [the last section](#only-the-same-bytes-are-a-retry) has the one in force.
 
 `almanac upload --from` knew its rerun by the output's bytes. A query without `order by` gave the same rows in another order, and they were committed twice.
 
@@ -26,3 +26,21 @@ A replace keeps the merges in between, since they stand. A merge overwrites them
 - Rows end at line breaks outside quotes. Otherwise two cells that swap a line would look the same.
 - Under `--duplicates first` or `last`, the order is part of the file.
 - A format other than CSV goes in one request, whose outcome the cluster tells only to the same bytes. The same rows in another order exit with 8 there.
+
+## Only the same bytes are a retry
+
+Testers of 0.4.0, which are models, broke each guess that was left. One inch mark defeated the fingerprint of rows ([feed4-2](bugs/feed4-2.md)). A new run took a stopped one's base, and with it that one's names ([feed4-6](bugs/feed4-6.md)). Equal bytes under another name took an old place among the merges ([feed4-5](bugs/feed4-5.md)).
+
+So the fingerprint of rows and the lending of bases are gone. Each record has the table's version from before its base, and the history tells whether others have written since. A run with other bytes takes its own opening, or exits with 8.
+
+| Choice | Why |
+|---|---|
+| A `--from` replace that may have committed runs again | Merges stand against it, so it erases nothing. To refuse it would stop nightly jobs. It is refused where `merge_hours` is 0 |
+| The record of a run that may have committed stays until a later run has | Deleting it once it was settled looked simpler. But the second run may be cut off too, and the third would then erase a merge |
+| A file with other bytes is never refused, and only ends the earlier record of its path | The file was written anew, so it is the job's next one. A refusal under `--overwrite-edits` would stop a nightly job after any outage |
+| The same bytes in a bare pipe are doubted only after another upload of this user's | A colleague's merge says nothing of whether the pipe is a retry |
+| The history is read back for at most 20,000 commits | Beyond that the answer is "cannot tell", which exits with 8 |
+
+`RerunMatrixTest` crosses seven ways to upload with four points of stopping, three kinds of bytes and five things that a colleague does in between. Its model demands one exit code and one table for each of the 420 cases.
+
+It costs each upload one more request, for the version. Reordered output may commit twice, and a cut `--from` loses its base.

@@ -17,12 +17,12 @@ A later run took an unsettled key only if its bytes were the same.
 
 ## Fix
 
-A run with the same rows in any order asks for that key's outcome. See [the decision](../reruns-of-commands.md).
+At first the same rows in any order made a retry, which a column with the time, compression or [an inch mark](feed4-2.md) defeated. Now a run with other bytes exits with 8 if it merges or overwrites, the earlier run may have committed, and others have written since. See [the decision](../reruns-of-commands.md#only-the-same-bytes-are-a-retry).
 
 ## Cost
 
-Output that differs in more than its order, or is compressed, is still a new upload. The command says so, and merges stand against it if it is a replace.
+A replace with reordered rows commits again, and says so. Merges stand against it.
 
 ## Test
 
-`RerunTest.theSameRowsInAnotherOrderAreACommandsRerunUnlessTheOrderCounts` and `theSameRowsInAnotherOrderAreNotCommittedTwiceInOneRequest`.
+`RerunMatrixTest`. It replaces the tests of the fingerprint of rows.

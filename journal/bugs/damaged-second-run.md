@@ -1,6 +1,6 @@
 # A damaged second run called a committed upload refused
 
-Names: try27-3
+Names: try27-3, damaged-second-run
 State: fixed
 
 ## Who found it
@@ -19,7 +19,7 @@ The client called a damaged body refused unless another attempt of the same call
 
 A body that gets `digest_mismatch` or `broken_body` is sent once more, which gets the key's outcome. If it is damaged again, the outcome is unknown.
 
-Zstd that the caller made is refused if the second attempt can't be unzipped either and no attempt is unsettled, or a broken file would never get an answer. So a sound one that is damaged in both attempts can still be called refused.
+That holds for zstd that the caller made too. This page used to name that as an exception, but 0.4.0 no longer had it.
 
 ## Cost
 
@@ -27,4 +27,4 @@ A broken zstd file is sent twice. A first call that is damaged twice ends as unk
 
 ## Test
 
-`RetriesTest.damagedFileIsSentAgain`, `fileThatIsDamagedTwiceLeavesTheOutcomeUnknown` and `packedFileThatIsDamagedTwiceLeavesTheOutcomeUnknown`, which failed before the fix. Two more there cover a braid and the caller's zstd.
+`RetriesTest.damagedFileIsSentAgain`, `fileThatIsDamagedTwiceLeavesTheOutcomeUnknown` and `packedFileThatIsDamagedTwiceLeavesTheOutcomeUnknown`, which failed before the fix. `callersZstdThatIsDamagedTwiceIsNotCalledRefused` has the caller's zstd.

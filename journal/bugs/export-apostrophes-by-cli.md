@@ -1,7 +1,7 @@
 # The command stored the apostrophes of the page's export
 
 Names: export-apostrophes-by-cli
-State: fixed
+State: open for the API, and for an unmarked export whose first apostrophe comes after 1 MiB
 
 ## Who found it
 
@@ -17,12 +17,14 @@ Only the page looked for them.
 
 ## Fix
 
-`almanac upload` refuses such a file, naming `--keep-apostrophes`. It searches a whole file that has the page's byte-order mark, and the first MiB of another. It doesn't search an upload of several files, nor a pipe that is compressed or lacks the mark.
+`almanac upload` refuses such a file, naming `--keep-apostrophes`. It searches a whole file that has the page's byte-order mark, and the first MiB of another. It now does so for each of several files and for any pipe, compressed or not.
+
+The server's reader could search every file whole. But `'+44 20` may be a true value, so the API would need an option to accept it, and would refuse files that it takes today. That was not built.
 
 ## Cost
 
-A file with that mark is read once more, and such a pipe is spooled.
+A file with that mark is read once more, and such a pipe is spooled. Any other pipe's first 2 MiB are read before its first part is cut.
 
 ## Test
 
-`UploadTest.apostrophesOfAnExportForASpreadsheetAreStoredOnlyIfThatIsAskedFor`.
+`UploadTest.apostrophesOfAnExportForASpreadsheetAreStoredOnlyIfThatIsAskedFor`. `GuardedExportsTest.exportForASpreadsheetThatReplacesItsTableStoresNoApostrophes` is expected to fail.

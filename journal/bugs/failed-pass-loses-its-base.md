@@ -19,6 +19,8 @@ Each pass was a new upload, with a base of its own.
 
 ## Fix
 
+Since [feed4-3](feed4-3.md) and [feed4-4](feed4-4.md), a base that is noted never moves.
+
 For 0.4.0, merges stand against older files in the cluster, which ends all four open cases. A model then took the bases by validators and by listing out of the sync, since they were guesses at a file's age.
 One base stays, for bytes that a pass has read and not committed. That is no guess, and a refused file may wait for longer than `merge_hours`. Writing it only at a refusal would save one request, but a file can also fail for days for want of a right.
 

@@ -17,12 +17,14 @@ The command and the sync each had a list of rules, and neither looked above the 
 
 ## Fix
 
-`Export` and `LakeTables` decide for both: see [the page on folders](../folders.md). Keys that may not list the prefixes above a source can't see a table there, and the manual says so.
+`Export` and `LakeTables` decide for both: see [the page on folders](../folders.md).
+
+Keys that may not list the prefixes above a source can't see a table's log there. To refuse all such keys would stop most careful setups. So the sync refuses only what such a table would show: Parquet files with a UUID in their names or below `data/`, and neither a marker nor a manifest. A writer that names its files otherwise, in a folder of another name, would still pass; none is known.
 
 ## Cost
 
-Three list requests for each level above a changed prefix.
+Three list requests for each level above a changed prefix. An export that looks like that, under such keys, needs a marker, a manifest or the right to list.
 
 ## Test
 
-`noFolderOfALakeTableIsTakenForAnExport` and the tests of READMEs, in `SyncWritersTest` and `WarehouseFilesTest`, fail without the fix. `ExportTest` has the names. The layouts are written by the tests, not by those products.
+`noFolderOfALakeTableIsTakenForAnExport` and the tests of READMEs, in `SyncWritersTest` and `WarehouseFilesTest`, fail without the fix. `ExportTest` has the names. The layouts are written by the tests, not by those products. `folderThatMayBeALakeTablesIsRefusedIfItsKeysMayNotLookAboveIt` has the narrow keys.

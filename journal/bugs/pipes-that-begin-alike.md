@@ -19,10 +19,12 @@ The command guessed from a pipe's first bytes whether it was a rerun.
 
 It no longer guesses. A pipe after a cut one is a new upload, and merges stand against it by themselves.
 
+A pipe that overwrites edits or merges then still ended those between the two runs. Each pipe now has a record from its start, and such a rerun exits with 8 if anybody has written since. See [the decision](../reruns-of-commands.md#only-the-same-bytes-are-a-retry).
+
 ## Cost
 
-With `--overwrite-edits`, the rerun of a cut pipe also ends the edits that came between the two runs. `--from` and `--idempotency-key` keep the base.
+That run needs `--restart`.
 
 ## Test
 
-`RerunTest.aPipeThatDiffersOnlyBeyondWhatACutOneBroughtDoesNotTakeItsBase`, which was an expected failure.
+`RerunTest.aPipeThatDiffersOnlyBeyondWhatACutOneBroughtDoesNotTakeItsBase`, which was an expected failure. `aPipeThatWasCutOffOverwritesLaterWritesOnlyIfItRestarts` and `RerunMatrixTest` have the rest.

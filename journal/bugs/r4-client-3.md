@@ -1,7 +1,7 @@
 # Sync loads a mixed export whose marker was copied first
 
 Names: r4-client-3
-State: fixed with a manifest that gives sizes or new names. Otherwise it is an assumption
+State: open until the late part arrives, since a whole export gives the same listing
 
 ## Who found it
 
@@ -16,6 +16,8 @@ An independent tester, which is a model. Another model narrowed it.
 Sync asked for open multipart uploads only if there was no new marker.
 
 ## Fix
+
+Once a part arrives after a marker that was loaded, each pass now fails and says that the table may be partial, until there is a new marker. It used to wait, as for an export that had just begun. A job that overwrites its parts without deleting the marker gets that failure too, while it runs.
 
 For 0.4.0 a model added manifests, which list the files and may give their sizes: see [the page on folders](../folders.md). Without one, the promises assume that a job writes `_SUCCESS` last.
 
@@ -34,4 +36,4 @@ One more request for a changed prefix. A dead writer's upload can hold up a mark
 
 ## Test
 
-`SyncWritersTest.manifestThatIsCopiedFirstWaitsForAFileThatComesInOneRequest`. `markerThatIsCopiedBeforeAFileThatComesInOneRequestIsBelieved` shows what the assumption costs.
+`SyncWritersTest.partThatFollowsAMarkerThatWasLoadedFailsEachPassUntilANewMarker`, which failed before the change, and `manifestThatIsCopiedFirstWaitsForAFileThatComesInOneRequest`. `markerThatIsCopiedBeforeAFileThatComesInOneRequestLoadsNoMixedTable` is expected to fail.

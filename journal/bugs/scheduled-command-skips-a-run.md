@@ -17,11 +17,11 @@ The fix of audit-2 took every later run of the command for a retry.
 
 ## Fix
 
-The command always runs. Only the same rows, in any order, make it a retry. See [the decision](../reruns-of-commands.md).
+The command always runs, and only the same bytes make it a retry. See [the decision](../reruns-of-commands.md#only-the-same-bytes-are-a-retry).
 
 ## Cost
 
-A retry whose output differs, as by a column with the time, or which is compressed and in another order, commits again and says so.
+A merge into a table that others write to exits with 8 after a lost reply, since it could erase [their merges](feed4-2.md). Schedulers should pass `--restart`.
 
 ## Test
 

@@ -7,6 +7,7 @@ import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.ColumnChange;
 import almanac.client.Csv;
+import almanac.client.Outcome;
 import almanac.client.Table;
 import java.io.IOException;
 import java.net.URI;
@@ -94,12 +95,16 @@ class RerunMatrixTest {
             boolean isJson = way == Way.MERGED_COMMAND_IN_ONE_REQUEST;
             return rows.stream()
                     .map(row -> (isJson ? "{\"sku\":\"%s\",\"a\":\"%s\",\"b\":\"%s\"}\n" : "%s,%s,%s\n")
-                            .formatted(row.get("sku"), row.get("a").replace("\"", isJson ? "\\\"" : "\""), row.get("b")))
+                            .formatted(
+                                    row.get("sku"), row.get("a").replace("\"", isJson ? "\\\"" : "\""), row.get("b")))
                     .collect(Collectors.joining("", isJson ? "" : "sku,a,b\n", ""));
         }
 
         Map<String, String> of(String key) {
-            return rows.stream().filter(row -> key.equals(row.get("sku"))).findAny().orElseThrow();
+            return rows.stream()
+                    .filter(row -> key.equals(row.get("sku")))
+                    .findAny()
+                    .orElseThrow();
         }
     }
 
@@ -111,18 +116,30 @@ class RerunMatrixTest {
         MERGE_AND_PURGE,
         SWAP_OF_NAMES;
 
-        void applyTo(Table table) {
+        void applyTo(Table table) throws Exception {
             switch (this) {
                 case NOTHING -> {}
                 case EDIT -> table.put("k1", COLLEAGUES);
                 case MERGE -> table.merge(Csv.of("sku,a,b\nk1,later,later\n"));
                 case MERGE_AND_PURGE -> {
                     MERGE.applyTo(table);
-                    table.purge();
+                    Installation.await("the table is purged", () -> isPurged(table));
                 }
-                case SWAP_OF_NAMES -> table.changeColumns(ColumnChange.NONE.rename("a", "b").rename("b", "a"));
+                case SWAP_OF_NAMES ->
+                    table.changeColumns(ColumnChange.NONE.rename("a", "b").rename("b", "a"));
             }
         }
+    }
+
+    /** An open replace holds a purge up, so the colleague aborts it. */
+    private static boolean isPurged(Table table) {
+        table.uploads().stream()
+                .filter(upload ->
+                        upload.state().equals("open") && upload.action().equals(Optional.of("replace")))
+                .forEach(upload -> {
+                    var _ = Outcome.of(table.upload(upload.id())::abort);
+                });
+        return Outcome.of(table::purge) instanceof Outcome.Committed;
     }
 
     private record Case(Way way, Stop stop, Bytes bytes, Between between) {
@@ -155,7 +172,8 @@ class RerunMatrixTest {
             Map<String, String> sent = bytes.of(key);
             return switch (between) {
                 case NOTHING -> sent;
-                case SWAP_OF_NAMES -> isRetry() ? row(key, sent.getOrDefault("b", ""), sent.getOrDefault("a", "")) : sent;
+                case SWAP_OF_NAMES ->
+                    isRetry() ? row(key, sent.getOrDefault("b", ""), sent.getOrDefault("a", "")) : sent;
                 case EDIT -> key.equals("k1") ? COLLEAGUES : sent;
                 case MERGE, MERGE_AND_PURGE -> key.equals("k1") && (isRetry() || !way.merges()) ? COLLEAGUES : sent;
             };
@@ -203,7 +221,8 @@ class RerunMatrixTest {
     private void play(Case test, Table table) throws Exception {
         table.replace(Csv.of("sku,a,b\nk1,old-a,old-b\nk2,old-a,old-b\n"));
         String file = table.name().toString().replace('/', '-');
-        try (CutLink link = test.stop.link(cluster.nodes().config().node("build-1").url(), test.way)) {
+        try (CutLink link =
+                test.stop.link(cluster.nodes().config().node("build-1").url(), test.way)) {
             assertThat(upload(table, test.way, file, Bytes.SAME, " --token-file data/admin.token --url " + link.url())
                             .exit())
                     .isIn(test.isSaved() ? List.of(8) : List.of(7, 8));
@@ -219,7 +238,8 @@ class RerunMatrixTest {
 
         if (test.exit() != Exit.OK || (test.isRetry() && test.isSaved())) {
             assertThat(table.info().version()).isEqualTo(before);
-            assertThat(test.exit() != Exit.OK || second.json().required("version").asLong() == 2)
+            assertThat(test.exit() != Exit.OK
+                            || second.json().required("version").asLong() == 2)
                     .isTrue();
         } else {
             assertThat(table.info().version()).isEqualTo(before + 1);

@@ -147,8 +147,7 @@ class RerunTest {
         }
 
         assertThat(upload(command).expect(Exit.OUTCOME_UNKNOWN).err()).contains("was cut off", "--restart");
-        assertThat(table.get("k1", versionOf(command + " --restart")).row())
-                .contains(Map.of("sku", "k1", "note", "a"));
+        assertThat(table.get("k1", versionOf(command + " --restart")).row()).contains(Map.of("sku", "k1", "note", "a"));
         assertThat(versionOf(command)).isEqualTo(4);
     }
 

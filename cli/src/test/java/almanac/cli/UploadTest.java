@@ -620,8 +620,16 @@ class UploadTest {
     @Test
     void apostrophesOfAnExportForASpreadsheetAreStoredOnlyIfThatIsAskedFor() throws Exception {
         almanac.write("guarded.csv", "\uFEFFname,phone\n" + "bob,1\n".repeat(200_000) + "ann,'+44 20\n");
+        almanac.write("plain.csv", "name,phone\ncy,1\n");
         almanac.write("unmarked.csv", "name,phone\nann,'+44 20\n");
-        for (String file : List.of("guarded.csv", "unmarked.csv", "<(cat guarded.csv)")) {
+        for (String file : List.of(
+                "guarded.csv",
+                "unmarked.csv",
+                "<(cat guarded.csv)",
+                "<(cat unmarked.csv)",
+                "<(gzip < guarded.csv)",
+                "--from 'gzip < unmarked.csv'",
+                "plain.csv unmarked.csv")) {
             assertThat(almanac.run("upload acme/guarded " + file)
                             .expect(Exit.REFUSED)
                             .err())

@@ -244,6 +244,12 @@ class RetriesTest {
     }
 
     @Test
+    void baseThatWasNotFixedIsNotCalledBegun() {
+        Table table = answering(PATIENT, Answer.error(400, "invalid_request"));
+        assertThatThrownBy(() -> table.beginReplace(SECOND_RUN)).isInstanceOf(RefusedException.class);
+    }
+
+    @Test
     void damagedFileIsSentAgain() {
         Table table = answering(PATIENT, Answer.error(400, "digest_mismatch"), Answer.error(409, "conflict"));
         assertThat(catchThrowableOfType(RefusedException.class, () -> table.replace(Csv.of("k\na\n"), SECOND_RUN))

@@ -72,6 +72,13 @@ final class Bucket {
         return new Prefix(this, key, objects, now);
     }
 
+    boolean mayList(String start) {
+        return unlessRefused(false, () -> {
+            s3.listObjectsV2(request -> request.bucket(bucket).prefix(start).maxKeys(1));
+            return true;
+        });
+    }
+
     /** Anywhere in the bucket. */
     boolean hasKey(String start, Predicate<String> isWanted) {
         return unlessRefused(

@@ -37,6 +37,11 @@ public interface Folder {
     /** How many folders lie above it. */
     int depth();
 
+    /** Whether the reader may look into the folder so many levels above this one. */
+    default boolean mayLook(int levelsUp) {
+        return true;
+    }
+
     /**
      * Whether this folder (0), or the one so many levels above it, has a wanted path. False if the reader may not look there.
      *

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Knows the folders whose files are not all current, because a log beside or above them says which ones count. */
 public final class LakeTables {
@@ -19,6 +20,10 @@ public final class LakeTables {
                     "an Iceberg table",
                     "metadata/",
                     Pattern.compile("metadata/(v\\d+|\\d+(-[^/]*)?)(\\.gz)?\\.metadata\\.json(\\.gz)?")));
+
+    /** Such tables write Parquet files, with a UUID in their names or below a folder {@code data}. They write no marker there. */
+    private static final Pattern DATA_FILE =
+            Pattern.compile("(?s)(.*/data/.*|.*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}[^/]*)\\.parquet");
 
     private static final String STARTED = "_started_";
     private static final String COMMITTED = "_committed_";
@@ -52,6 +57,22 @@ public final class LakeTables {
                 }
             }
             requireCommitted(folder, levelsUp, unsure);
+        }
+        requireSightAbove(folder);
+    }
+
+    /** That no log was found says nothing where the reader may not look. */
+    private static void requireSightAbove(Folder folder) throws IOException {
+        String address = folder.addresses().getFirst();
+        if (folder.find(Export.MARKER).isEmpty()
+                && folder.entries().stream()
+                        .anyMatch(entry ->
+                                DATA_FILE.matcher(address + entry.name()).matches())
+                && !IntStream.rangeClosed(1, folder.depth()).allMatch(folder::mayLook)) {
+            throw new IllegalArgumentException(
+                    "its files are named like those of an Iceberg, Delta or Hudi table, which would"
+                            + " hold deleted rows too, and its keys may not list the prefixes above it to find out. Let them, or"
+                            + " have the export write a " + Export.MARKER + " or a manifest");
         }
     }
 

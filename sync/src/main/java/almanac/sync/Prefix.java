@@ -71,8 +71,17 @@ record Prefix(Bucket bucket, String prefix, SortedMap<String, S3Object> objects,
             return objects.subMap(start, start + Character.MAX_VALUE).keySet().stream()
                     .anyMatch(isWanted);
         }
-        String above = prefix.replaceFirst("([^/]*/){" + levelsUp + "}$", "");
+        String above = above(levelsUp);
         return bucket.hasKey(above + start, key -> isWanted.test(key.substring(above.length())));
+    }
+
+    @Override
+    public boolean mayLook(int levelsUp) {
+        return bucket.mayList(above(levelsUp));
+    }
+
+    private String above(int levelsUp) {
+        return prefix.replaceFirst("([^/]*/){" + levelsUp + "}$", "");
     }
 
     private S3Object objectOf(Entry file) {

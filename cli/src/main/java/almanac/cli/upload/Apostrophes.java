@@ -1,7 +1,9 @@
 package almanac.cli.upload;
 
+import almanac.engine.core.Encoding;
 import almanac.engine.core.FileFormat;
 import com.github.luben.zstd.ZstdInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -19,13 +21,42 @@ final class Apostrophes {
 
     private Apostrophes() {}
 
-    static boolean hasMark(byte[] start) {
+    /** Whether a pipe's start shows them, or a mark, so that it must be spooled for {@link #refuse}. Ask before reading. */
+    static boolean mayBeIn(Source pipe, FileOptions options) throws IOException {
+        if (!areRefused(pipe, options)) {
+            return false;
+        }
+        // Twice a piece, since compression may also make a text longer.
+        byte[] start = pipe.peek(2 * PIECE_BYTES);
+        Encoding.Compression compression = pipe.compression();
+        try (InputStream text = textOf(new ByteArrayInputStream(start), compression)) {
+            byte[] piece = text.readNBytes(PIECE_BYTES);
+            return hasMark(piece) || areIn(new ByteArrayInputStream(piece));
+        } catch (IOException _) {
+            // Sending it tells what is wrong with it.
+            return false;
+        }
+    }
+
+    private static boolean areRefused(Source file, FileOptions options) throws IOException {
+        return !options.asEdits && !options.layout.keepsApostrophes && file.format() == FileFormat.CSV;
+    }
+
+    private static InputStream textOf(InputStream bytes, Encoding.Compression compression) throws IOException {
+        return switch (compression) {
+            case NONE -> bytes;
+            case GZIP -> new GZIPInputStream(bytes, 1 << 16);
+            case ZSTD -> new ZstdInputStream(bytes);
+        };
+    }
+
+    private static boolean hasMark(byte[] start) {
         return start.length >= MARK.length && Arrays.equals(start, 0, MARK.length, MARK, 0, MARK.length);
     }
 
     /** @param file one that can be read again */
     static void refuse(Source file, FileOptions options) throws IOException {
-        if (!options.asEdits && !options.layout.keepsApostrophes && file.format() == FileFormat.CSV && areIn(file)) {
+        if (areRefused(file, options) && areIn(file)) {
             throw Transfer.refusal(
                     "invalid_csv",
                     file.name()
@@ -38,11 +69,7 @@ final class Apostrophes {
     private static boolean areIn(Source file) {
         try (Source again = file.again();
                 InputStream bytes = Files.newInputStream(file.path());
-                InputStream text = switch (again.compression()) {
-                    case NONE -> bytes;
-                    case GZIP -> new GZIPInputStream(bytes, 1 << 16);
-                    case ZSTD -> new ZstdInputStream(bytes);
-                }) {
+                InputStream text = textOf(bytes, again.compression())) {
             return areIn(text);
         } catch (IOException _) {
             // Sending it tells what is wrong with it.

@@ -62,7 +62,12 @@ final class Delivery {
     /** Saves the fingerprint of files whose parts are being sent. */
     private @Nullable CompletableFuture<?> identifying;
 
-    Delivery(LaterWrites laterWrites, Bookmark bookmark, Output output, Progress progress, InParts.Step requireSameFiles) {
+    Delivery(
+            LaterWrites laterWrites,
+            Bookmark bookmark,
+            Output output,
+            Progress progress,
+            InParts.Step requireSameFiles) {
         this.laterWrites = laterWrites;
         this.requireSameFiles = requireSameFiles;
         this.bookmark = bookmark;

@@ -74,8 +74,9 @@ record LaterWrites(Table table, FileOptions options) {
     }
 
     private boolean overwritesEdits() {
-        boolean losesClashes =
-                options.onClash != null ? options.onClash == OnClash.FILE : setting("on_clash").equals("file");
+        boolean losesClashes = options.onClash != null
+                ? options.onClash == OnClash.FILE
+                : setting("on_clash").equals("file");
         return losesClashes
                 || Objects.requireNonNullElseGet(
                         options.overwriteEdits, () -> setting("overwrite_edits").equals("true"));

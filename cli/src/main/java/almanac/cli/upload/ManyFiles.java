@@ -68,6 +68,14 @@ final class ManyFiles implements InParts {
         }
     }
 
+    void refuseApostrophes() throws IOException {
+        for (Source source : sources) {
+            try (Source again = source.again()) {
+                Apostrophes.refuse(again, options);
+            }
+        }
+    }
+
     /** What changes with any of the files. */
     String stamp() {
         return sources.stream().map(source -> source.stamp().orElseThrow()).collect(Collectors.joining());

@@ -197,8 +197,16 @@ final class Source implements AutoCloseable {
     }
 
     /** Its first few bytes. Ask before reading. */
-    byte[] start() throws IOException {
-        byte[] start = stream.readNBytes(MAGIC_BYTES);
+    private byte[] start() throws IOException {
+        return peek(MAGIC_BYTES);
+    }
+
+    /** Up to so many of its first bytes. Ask before reading. */
+    byte[] peek(int bytes) throws IOException {
+        byte[] start = stream.readNBytes(bytes);
+        if (start.length > MAGIC_BYTES) {
+            stream = new PushbackInputStream(stream, start.length);
+        }
         stream.unread(start);
         return start;
     }

@@ -39,7 +39,8 @@ record StoppedRuns(Bookmark bookmark, LaterWrites laterWrites, Transfer pipe, bo
             if (mayErase && laterWrites.follow(run, mayBeSaved)) {
                 throw new Failure(
                         Exit.OUTCOME_UNKNOWN,
-                        "the run of this command at " + run.begun() + (mayBeSaved ? " may have been saved" : " was cut off")
+                        "the run of this command at " + run.begun()
+                                + (mayBeSaved ? " may have been saved" : " was cut off")
                                 + ", and others may have written since: see `almanac history`.\nThis run could erase their"
                                 + " writes, so it has saved nothing. If its rows are newer than theirs, add --restart");
             }

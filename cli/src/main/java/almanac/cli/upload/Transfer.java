@@ -130,7 +130,7 @@ final class Transfer implements InParts {
 
     /** Whether a pipe must be spooled for {@link #checkApostrophes}. Ask before reading. */
     boolean mayBeForSpreadsheet() throws IOException {
-        return Apostrophes.hasMark(source.start());
+        return Apostrophes.mayBeIn(source, options);
     }
 
     /** For a pipe that was spooled. */

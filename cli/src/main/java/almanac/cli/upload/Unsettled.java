@@ -69,7 +69,17 @@ record Unsettled(
 
     Unsettled with(String digest) {
         return new Unsettled(
-                key, cluster, line, begunMillis, windowSeconds, build, command, digest, version, isOneRequest, isFollowed);
+                key,
+                cluster,
+                line,
+                begunMillis,
+                windowSeconds,
+                build,
+                command,
+                digest,
+                version,
+                isOneRequest,
+                isFollowed);
     }
 
     /** This record, once a later upload that doesn't supersede it is known to be committed. */

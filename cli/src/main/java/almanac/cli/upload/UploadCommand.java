@@ -181,6 +181,7 @@ public final class UploadCommand extends TableCommand {
         UploadResult result;
         try (Progress progress = new Progress(quiet, () -> "Reading " + count(files.size(), "file"))) {
             ManyFiles many = eachAsAPart(table, progress);
+            many.refuseApostrophes();
             bookmark = bookmark(table, cluster(), many.stamp());
             Delivery delivery = delivery(table, bookmark, progress);
             result = delivery.by(() -> delivery.ofFiles(many));
@@ -218,7 +219,12 @@ public final class UploadCommand extends TableCommand {
     }
 
     private Delivery delivery(Table table, Bookmark bookmark, Progress progress) {
-        return new Delivery(new LaterWrites(table, options), bookmark, output, progress, () -> folders.requireSameListing(paths, files));
+        return new Delivery(
+                new LaterWrites(table, options),
+                bookmark,
+                output,
+                progress,
+                () -> folders.requireSameListing(paths, files));
     }
 
     private Bookmark bookmark(Table table, ClusterInfo cluster, @Nullable String stamp) throws IOException {
@@ -234,7 +240,14 @@ public final class UploadCommand extends TableCommand {
                 origin == null ? null : HexFormat.of().formatHex(Sha256.of(origin)));
         String key = firstKey(table);
         Bookmark bookmark = new Bookmark(
-                UnsettledFile.of(table.name()), cluster, command, !files.equals(paths), key, firstVersion, use(), output);
+                UnsettledFile.of(table.name()),
+                cluster,
+                command,
+                !files.equals(paths),
+                key,
+                firstVersion,
+                use(),
+                output);
         bookmark.open();
         hasBookmark = true;
         return bookmark;

@@ -11,12 +11,28 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 import tools.jackson.databind.JsonNode;
 
 /** Columns that are removed and renamed without a file. {@link EditsTest} adds them. */
 class ColumnsTest extends ApiContract {
+    @ParameterizedTest
+    @CsvSource({"replace,true", "merge,true", "replace,false", "merge,false"})
+    void fileUnderAKeyWhoseBaseIsFromBeforeItsNamesPassedOnIsRefused(String verb, boolean swaps) {
+        http.post(table + "/replace", "id,a,b\nk,1,2\n").ok();
+        Http keyed = http.with("Idempotency-Key", "begun");
+        keyed.post(table + "/" + verb + "?same_as=" + "0".repeat(64), "").fails(412, "file_unknown");
+        http.post(table + "/columns", swaps ? "{'rename':{'a':'b','b':'a'}}" : "{'remove':['b'],'add':['b']}")
+                .ok();
+
+        JsonNode refusal = keyed.post(table + "/" + verb, "id,a,b\nk,3,4\n").fails(409, "conflict");
+
+        assertHas(refusal, swaps ? "{'ambiguous_columns':['a','b']}" : "{'ambiguous_columns':['b']}");
+        assertThat(rows()).containsExactly(swaps ? "k,1,2" : "k,1,");
+    }
+
     private static final String SECRETS = "sku,name,price\na,secret,1\nb,secret,2\nc,secret,3\nd,secret,4\n";
     private static final String KEYS = "['a','b','c','d','own','7']";
 

@@ -4,6 +4,7 @@ import static java.net.URLEncoder.encode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.reference.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,18 @@ class GuardedExportsTest extends ApiContract {
 
         assertHas(reply, "{'added':0,'changed':1,'removed':0}");
         assertThat(rows()).containsExactlyInAnyOrder("-1,@Bob,x", "'=own,=Y,new", "k,'=a =b,z");
+    }
+
+    /** The same bytes may be a file whose values have those apostrophes. */
+    @Test
+    @KnownBug("export-apostrophes-by-cli")
+    void exportForASpreadsheetThatReplacesItsTableStoresNoApostrophes() {
+        http.post(table + "/replace", "name,phone\nann,+44 20\n").ok();
+        byte[] export = http.get(table + "/export?spreadsheet=true").text().getBytes(UTF_8);
+
+        http.send("POST", table + "/replace", export);
+
+        assertThat(rows()).containsExactly("ann,+44 20");
     }
 
     @Test

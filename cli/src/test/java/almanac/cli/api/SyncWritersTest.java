@@ -48,6 +48,9 @@ import software.amazon.awssdk.services.s3.DelegatingS3Client;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -588,6 +591,27 @@ class SyncWritersTest extends ApiContract {
         for (String below : List.of("", "data/", "data/day=1/")) {
             assertThat(messageOfPass(prefix() + below, ",'quiet_seconds':1")).contains(cause);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"data/00000-0.parquet", "day=1/part-0-3f2b8c1e-0000-4000-8000-123456789abc.c000.parquet"})
+    void folderThatMayBeALakeTablesIsRefusedIfItsKeysMayNotLookAboveIt(String file) {
+        String folder = file.substring(0, file.indexOf('/') + 1);
+        s3.put(tenantName + "/metadata/v1.metadata.json", "{}");
+        s3.put(tenantName + "/" + file, fileOf(1));
+        bucket = new DelegatingS3Client(s3.client()) {
+            @Override
+            public ListObjectsV2Response listObjectsV2(ListObjectsV2Request request) {
+                if (!request.prefix().startsWith(tenantName + "/" + folder)) {
+                    throw S3Exception.builder().statusCode(403).build();
+                }
+                return super.listObjectsV2(request);
+            }
+        };
+        assertThat(messageOfPass(prefix() + folder, ",'quiet_seconds':0")).contains("may not list");
+
+        s3.put(tenantName + "/" + folder + "_SUCCESS", "whole");
+        assertThat(pass(prefix() + folder, "")).isEqualTo(Result.UPLOADED);
     }
 
     @Test

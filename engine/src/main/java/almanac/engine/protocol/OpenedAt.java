@@ -29,7 +29,8 @@ public record OpenedAt(long order, long millis, long mergedMillis) {
                     Math.max(current.lineage().wholeAt(), current.snapshot().purgedThrough()),
                     history.oldestVersion(current));
             Table then = version < earliest ? null : history.recorded(current, version);
-            if (then == null || current.standing().endedMillis() > then.standing().lastMillis()) {
+            if (then == null
+                    || current.standing().endedMillis() > then.standing().lastMillis()) {
                 return null;
             }
             return new OpenedAt(

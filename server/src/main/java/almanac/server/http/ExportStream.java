@@ -32,7 +32,9 @@ final class ExportStream implements Reads.Output, AutoCloseable {
 
     private volatile @Nullable ReplyCoding coding;
     private volatile long version;
-    private volatile byte[] header = {};
+
+    /** What goes before the next bytes: at first the file's header, and then any line break that was held back. */
+    private volatile byte[] unsent = {};
 
     /** {@code upload} is the one in review whose rows these are, if any. */
     ExportStream(Exchange exchange, TableName table, @Nullable String upload, @Nullable Identity cluster) {
@@ -64,7 +66,7 @@ final class ExportStream implements Reads.Output, AutoCloseable {
 
     @Override
     public void begin(long exported, Schema schema) {
-        header = format.start(exported, selection.schemaOf(schema));
+        unsent = format.start(exported, selection.schemaOf(schema));
         if (codingName != null) {
             exchange.charge().awaitInTurn(ReplyCoding.HELD_BYTES);
             coding = new ReplyCoding(codingName);
@@ -124,16 +126,22 @@ final class ExportStream implements Reads.Output, AutoCloseable {
         return "\"" + version + "-" + HexFormat.of().toHexDigits(choices) + '"';
     }
 
-    /** The first bytes get the file's header before them. */
+    /** Plain CSV has no end of its own. So no piece but the last ends with a line break, and a reply that stops between two shows it. */
     private byte[] coded(byte[] bytes, boolean isLast) {
-        byte[] whole = bytes;
-        if (header.length > 0) {
-            whole = Arrays.copyOf(header, header.length + bytes.length);
-            System.arraycopy(bytes, 0, whole, header.length, bytes.length);
-            header = new byte[0];
-        }
         ReplyCoding open = coding;
-        return open == null ? whole : open.pack(whole, isLast);
+        byte[] piece = bytes;
+        if (unsent.length > 0) {
+            piece = Arrays.copyOf(unsent, unsent.length + bytes.length);
+            System.arraycopy(bytes, 0, piece, unsent.length, bytes.length);
+        }
+        int end = piece.length;
+        boolean holdsBack = !isLast && open == null && format instanceof ExportFormat.Csv;
+        while (holdsBack && end > 0 && (piece[end - 1] == '\n' || piece[end - 1] == '\r')) {
+            end--;
+        }
+        unsent = Arrays.copyOfRange(piece, end, piece.length);
+        piece = end == piece.length ? piece : Arrays.copyOf(piece, end);
+        return open == null ? piece : open.pack(piece, isLast);
     }
 
     private CompletableFuture<?> send(Supplier<byte[]> next) {
