@@ -114,7 +114,14 @@ class RetryMatrixTest {
     }
 
     /** @param holdsKey whether an attempt after the outcome is still the same write */
-    private record Case(String name, Shape shape, Sender sender, boolean holdsKey, Cut cut, Change change) {}
+    private record Case(String name, Shape shape, Sender sender, boolean holdsKey, Cut cut, Change change) {
+        /** It had not read all its bytes, so no later run is known to be its retry. */
+        boolean isCutPipe() {
+            return name.contains("--from")
+                    ? cut == Cut.BEFORE_ITS_BASE || cut == Cut.MID_BODY
+                    : name.contains("<(") && cut == Cut.BEFORE_ITS_BASE;
+        }
+    }
 
     /** @param version 0 for a table that is dropped */
     private record State(long version, boolean hasColleaguesRow) {
@@ -215,6 +222,15 @@ class RetryMatrixTest {
             assertThat(after).isEqualTo(before);
             return;
         }
+        if (test.isCutPipe() && before.version() != base) {
+            // It overwrites edits, and as a new upload it would end the colleague's.
+            assertThat(outcome).isInstanceOfSatisfying(Told.Open.class, open -> {
+                assertThat(open.saysUnwritten()).isFalse();
+                assertThat(open.message()).contains("add --restart");
+            });
+            assertThat(after).isEqualTo(before);
+            return;
+        }
         judgeFirstOutcome(test, table, outcome, before, after);
         if (test.holdsKey()) {
             assertThat(test.sender().send(firstNode, target)).isEqualTo(outcome);
@@ -224,9 +240,7 @@ class RetryMatrixTest {
 
     /** A write of which the cluster had nothing simply comes after the change. One that had its base must respect it. */
     private static void judgeFirstOutcome(Case test, Table table, Told outcome, State before, State after) {
-        // A command that was cut off has no bytes to be known by, so it runs again as a new upload.
-        boolean isCutPipe = test.name().contains("--from") && test.cut() == Cut.MID_BODY;
-        boolean hadBase = test.shape() != Shape.ONE_REQUEST && test.cut() != Cut.BEFORE_ITS_BASE && !isCutPipe;
+        boolean hadBase = test.shape() != Shape.ONE_REQUEST && test.cut() != Cut.BEFORE_ITS_BASE && !test.isCutPipe();
         boolean isMerge = test.name().contains("merge");
         boolean meetsMerge = test.change() == Change.MERGE
                 && (hadBase || isMerge || test.name().startsWith("undo"));

@@ -608,7 +608,7 @@ class SyncWritersTest extends ApiContract {
                 return super.listObjectsV2(request);
             }
         };
-        assertThat(messageOfPass(prefix() + folder, ",'quiet_seconds':0")).contains("may not list");
+        assertThat(messageOfPass(prefix() + folder, ",'quiet_seconds':1")).contains("may not list");
 
         s3.put(tenantName + "/" + folder + "_SUCCESS", "whole");
         assertThat(pass(prefix() + folder, "")).isEqualTo(Result.UPLOADED);
