@@ -28,7 +28,7 @@ record ColumnStory(List<Ledger.Step> steps) {
      * @param own those that it comes with
      * @param after the table's from its commit on
      * @param fits whether it has the table's columns, but for those that came or went while it was open
-     * @param isAmbiguous whether one of its names meant another column at its declared base
+     * @param isAmbiguous whether one of its names meant another column at its declared base, or at this try
      */
     record Fit(ColumnIds own, ColumnIds after, boolean fits, boolean isAmbiguous) {
         Fit(ColumnIds own, ColumnIds after) {
@@ -198,7 +198,7 @@ record ColumnStory(List<Ledger.Step> steps) {
     }
 
     /** Of an upload whose header may have the names of any version since that one. */
-    Fit ofFile(Ask ask, long openedAt) {
+    Fit ofFile(Ask ask, long openedAt, long triedAt) {
         Intent.Replace file = (Intent.Replace) ask.intent;
         Set<String> header = new TreeSet<>(Schema.folded(file.parts().getFirst().header().stream()));
         header.remove(Csv.DELETE_COLUMN);
@@ -238,7 +238,8 @@ record ColumnStory(List<Ledger.Step> steps) {
         Map<String, String> renamed = ColumnIds.of(given, true).byName();
         ask.renames().forEach((from, to) -> meant.put(from, renamed.get(to)));
         Long base = ask.options().base();
-        boolean isAmbiguous = base != null && base < openedAt && meantOthersAt(base, meant);
+        boolean isAmbiguous = (base != null && base < openedAt && meantOthersAt(base, meant))
+                || (openedAt < triedAt && meantOthersAt(triedAt, meant));
 
         Set<String> changed = cameOrWent(since);
         Map<String, String> present = last().ids().names();

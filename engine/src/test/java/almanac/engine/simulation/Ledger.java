@@ -663,7 +663,7 @@ final class Ledger {
             }
             return fit;
         }
-        ColumnStory.Fit fit = columnsAt(step).ofFile(ask, opening.openedAt());
+        ColumnStory.Fit fit = columnsAt(step).ofFile(ask, opening.openedAt(), opening.version());
         boolean hasKey = !table.exists() || key.equals(fit.own().of(((Intent.Replace) ask.intent).key()));
         if (!hasKey) {
             verdict.must().add(ErrorCode.CONFLICT);
