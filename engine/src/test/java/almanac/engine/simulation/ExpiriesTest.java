@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiriesTest {
@@ -231,6 +232,24 @@ class ExpiriesTest {
             assertThat(held(scene))
                     .map(Reads.HeldEdit::key)
                     .containsExactlyInAnyOrder("filed", "erased", "later", "merged");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1", "true, 2", "false, 1", "false, 2"})
+    void fileCancelsTheExpiryOfADeletionWhoseKeyAMergeKeepsOut(boolean isMergeEarlier, String value) {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "stays,1", "filed,1", "unfiled,1");
+            configure(scene, new EditPolicy(null, null, null, null, null, SECONDS, null, null));
+            long base = scene.ledger.now().version();
+            scene.replace("mode=merge&delete_column=gone", "id,a,gone", "filed,,true", "unfiled,,true");
+            Stream.of("filed", "unfiled").forEach(scene::delete);
+
+            String options = isMergeEarlier ? "" : "on_conflict=rebase&base=" + base;
+            scene.replace(options, "id,a", "stays," + value, "filed," + value);
+            scene.outside.sleep(PAST_MILLIS);
+
+            assertThat(held(scene)).map(Reads.HeldEdit::key).containsExactly("filed");
         });
     }
 

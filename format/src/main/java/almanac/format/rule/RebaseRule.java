@@ -158,7 +158,8 @@ public final class RebaseRule {
             ValueAt next = ValueAt.of(result().entry().encode());
             changed = next.hasBytesOf(stored) ? null : next;
         }
-        if (now.presence == Presence.ABSENT && freshHasKey()) {
+        // A merge's removal differs from the file only if the file, as it was sent, has the key.
+        if (now.presence == Presence.ABSENT && (freshHasKey() || isLeaving || isOfLaterMerge)) {
             cancelExpiryOfUnfiledKey();
         }
     }
