@@ -78,7 +78,7 @@ final class LayoutOptions {
             names = "--range-end",
             paramLabel = "COLUMN",
             description =
-                    "With --match cidr: the key is a range's first address, and this column has its last. With none, keys are single addresses. The table remembers the answer.")
+                    "With --match cidr: the key is a range's first address, and this column has its last. With none, keys are single addresses. The table remembers the answer of a replace.")
     void rangeEnd(String column) {
         query.put("range_end", column);
     }

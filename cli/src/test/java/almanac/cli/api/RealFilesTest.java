@@ -16,12 +16,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Files as programs write them, sent through a node that is not the builder. */
 class RealFilesTest extends ApiContract {
+    private static final String NIGHTLY = "a,b,c\n10.0.0.0,10.0.0.255,10.0.3.255\n";
+
     static Stream<Named<JsonNode>> cases() throws IOException {
         return JsonMapper.shared()
                 .readTree(input("cases.json"))
@@ -203,6 +206,81 @@ class RealFilesTest extends ApiContract {
         http.post(table + "/restore", "{'version':" + version + "}").ok();
         assertThat(replace("", ranges).text()).contains("range_end=b");
         assertThat(rows()).containsExactly("10.0.0.0/30,10.0.0.3");
+    }
+
+    /** Each is a path, and a body after a space. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "/merge?range_end=none a,b,c\n10.9.9.9,,\n",
+                "/merge?range_end=c a,b,c\n10.9.9.8,,10.9.9.9\n",
+                "/replace?as_edits=true&base=1&range_end=none a,b,c\n10.0.0.0/24,10.0.0.255,10.0.3.255\n10.9.9.9,10.9.9.10,\n",
+                "/edits {'edits':[{'op':'put','key':'10.0.0.9','row':{'b':'10.0.0.255'}},{'op':'put','key':'::9','row':{}}]}"
+            })
+    void noOtherWriteChangesHowTheNextFileOrAnExportIsRead(String write) {
+        replace("match=cidr&range_end=b", NIGHTLY).ok();
+        String[] request = write.split(" ", 2);
+        long version = http.post(table + request[0], request[1]).version();
+
+        String export = http.get(table + "/export").text();
+        long added = replace("as_edits=true&base=" + version, export + "10.5.0.0,10.5.0.255,\n")
+                .version();
+        assertThat(rows())
+                .containsExactlyInAnyOrderElementsOf(
+                        Stream.concat(export.lines().skip(1), Stream.of("10.5.0.0/24,10.5.0.255,"))
+                                .toList());
+        assertThat(http.get(table + "/export?version=" + added).text().lines().skip(1))
+                .allMatch(line -> line.contains("/"));
+
+        List<String> before = rows();
+        replace("overwrite_edits=true", http.get(table + "/export").text()).ok();
+        assertThat(rows()).isEqualTo(before);
+
+        replace("overwrite_edits=true&allow_shrink=true", NIGHTLY).ok();
+        assertThat(rows()).containsExactly("10.0.0.0/24,10.0.0.255,10.0.3.255");
+    }
+
+    @Test
+    void theLengthThatAnExportGaveAKeyIsNoChange() {
+        replace("match=cidr&range_end=b", NIGHTLY).ok();
+        long version = http.put(table + "/rows/10.0.0.9", "{'b':'10.0.0.255'}").version();
+
+        String export = http.get(table + "/export").text();
+        assertThat(export).contains("10.0.0.9/32,");
+        assertThat(replace("as_edits=true&base=" + version, export).version()).isEqualTo(version);
+    }
+
+    @Test
+    void anAnswerAboutRangesNeverPassesToAnotherColumnOfItsName() {
+        replace("match=cidr&range_end=b", NIGHTLY).ok();
+        assertThat(replace("rename=b:c&rename=c:b", NIGHTLY).text()).contains("may be a range");
+
+        http.post(table + "/columns", "{'rename':{'b':'c','c':'b'}}").ok();
+        assertThat(replace("", NIGHTLY).text()).contains("may be a range");
+
+        replace("range_end=b", NIGHTLY).ok();
+        replace("", NIGHTLY).ok();
+        http.post(table + "/columns", "{'remove':['b']}").ok();
+        long version = http.post(table + "/columns", "{'add':['b']}").version();
+        assertThat(replace("", NIGHTLY).text()).contains("may be a range");
+
+        String changed = http.get(table + "/export").text() + "10.5.0.0,,10.5.0.255\n";
+        assertThat(replace("as_edits=true&base=" + version, changed).text()).contains("range_end=b");
+        replace("as_edits=true&range_end=b&base=" + version, changed).ok();
+        assertThat(rows()).contains("10.5.0.0/24,,10.5.0.255");
+    }
+
+    @Test
+    void rangesThatWereReadUnderAGuessedKeyAreNeverStored() {
+        String upload = table + "/uploads/"
+                + http.post(table + "/uploads?match=cidr&range_end=b", "")
+                        .ok()
+                        .required("upload")
+                        .asString();
+        http.put(upload + "/parts/2", "b,a\n10.0.1.255,10.0.1.0\n").ok();
+        http.put(upload + "/parts/1", "a,b\n10.0.0.0,10.0.0.255\n").ok();
+
+        assertThat(http.post(upload + "/commit", "{'parts':2}").text()).contains("invalid_csv", "key=");
     }
 
     @Test

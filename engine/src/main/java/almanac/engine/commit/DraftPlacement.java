@@ -6,8 +6,13 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.core.ColumnRules;
 import almanac.engine.core.RangeAnswer;
 import almanac.engine.node.Node;
+import almanac.engine.protocol.Origin;
+import almanac.engine.protocol.Upload;
 import almanac.engine.tenant.Crowding;
+import almanac.format.cells.Schema;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.ColumnHistory;
+import almanac.format.snapshot.Table;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,16 +27,28 @@ record DraftPlacement(Node node, Draft draft) {
      * The same, in the swap that brings in a file with so many shards.
      *
      * @param rules the table's from now on, or null if they stay
-     * @param restored the version that the file comes back from, if any
+     * @param schema the file's
      */
-    void showFile(int shards, @Nullable ColumnRules rules, @Nullable RangeAnswer ranges, @Nullable Long restored) {
-        change(placement -> {
-            Placement answered = ranges == null
-                    ? backAt(placement, restored)
-                    : placement.remembering(
-                            ranges.after(placement.ranges(), draft.table().version()));
-            return showing(withRules(answered, rules), shards);
-        });
+    void showFile(int shards, @Nullable ColumnRules rules, Upload upload, Schema schema) {
+        change(placement -> showing(withRules(answered(placement, upload, schema), rules), shards));
+    }
+
+    /** A merge says only how its own rows write their ranges, unless those are the table's first. */
+    private Placement answered(Placement placement, Upload upload, Schema schema) {
+        RangeAnswer ranges = upload.options().rangesOf(schema);
+        Table table = draft.table();
+        boolean isWhole =
+                upload.plan().replacesFile() || table.lineage().tenure().version() == table.version();
+        if (ranges == null || !isWhole) {
+            return backAt(placement, upload.restored());
+        }
+        ColumnHistory columns = table.lineage().columns();
+        // The column that it names may have another name by now.
+        boolean wereChangedMeanwhile = upload.origin() instanceof Origin origin
+                && origin.opening() instanceof Origin.Opening opening
+                && columns.stepsAfter(opening.first()).stream().anyMatch(step -> step.version() < table.version());
+        return placement.remembering(
+                wereChangedMeanwhile ? null : ranges.after(placement.ranges(), table.version(), columns.changedAt()));
     }
 
     /** An answer about ranges that is taken back with its file may be what was wrong with it, so the next file is asked again. */

@@ -430,11 +430,7 @@ final class UploadOperations {
         if (restores && table.base().content() instanceof Base.Dropped dropped && dropped.settings().length > 0) {
             placement.bringBack(dropped, content.file().shards(), columns.rules(), upload.restored());
         } else {
-            placement.showFile(
-                    content.file().shards(),
-                    columns.rules(),
-                    upload.options().rangesOf(replacement.schema()),
-                    upload.restored());
+            placement.showFile(content.file().shards(), columns.rules(), upload, replacement.schema());
         }
         UploadResult result = UploadResult.of(upload, draft.table().version(), work, null, history);
         return result.end(Upload.State.COMMITTED, work, digest);

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a table's last upload with {@code range_end} or {@code range_prefix} said of keys that have no length. If it names
+ * What a table's last replace with {@code range_end} or {@code range_prefix} said of keys that have no length. If it names
  * no column, they are single addresses.
  *
  * @param columns a fingerprint of the table's columns then. Another column may be a range's end, so it puts the question anew
@@ -18,9 +18,11 @@ public record RangeAnswer(@Nullable String end, @Nullable String prefix, long co
         return new RangeAnswer(end, prefix, fingerprint(columns), 0);
     }
 
-    /** As a table keeps it that gets it at this version. */
-    public RangeAnswer after(@Nullable RangeAnswer last, long version) {
-        return last != null && last.equals(new RangeAnswer(end, prefix, columns, last.since))
+    /** As a table keeps it that gets it at this version, and whose columns last changed at that one. */
+    public RangeAnswer after(@Nullable RangeAnswer last, long version, long columnsChangedAt) {
+        return last != null
+                        && last.since >= columnsChangedAt
+                        && last.equals(new RangeAnswer(end, prefix, columns, last.since))
                 ? last
                 : new RangeAnswer(end, prefix, columns, version);
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import almanac.engine.core.ErrorCode;
 import almanac.format.cells.Cells;
 import almanac.format.cells.InertCells;
+import almanac.format.cells.IpPrefixes;
 import almanac.format.cells.KeyKind;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Schema;
@@ -18,8 +19,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads an export that comes back without the apostrophes that it got for a spreadsheet, which are no changes of its user's.
- * Keys get them too, so a row of the version may be in the file under another key. Any thread.
+ * Reads an export that comes back without the apostrophes that it got for a spreadsheet, or the lengths that its addresses got.
+ * Those are no changes of its user's.
+ * Keys get apostrophes too, so a row of the version may be in the file under another key. Any thread.
  *
  * @param version what was exported
  * @param file has the same columns and key
@@ -47,7 +49,10 @@ record GuardedRows(TableView version, TableView file) {
         for (int cell = 0; cell < cells.size(); cell++) {
             String name = names.get(cell);
             String old = was.get(names.equals(exportedNames) ? cell : Schema.indexOf(exportedNames, name));
-            if (InertCells.standsFor(cells.get(cell), old, runsOn(name))) {
+            boolean isRange = file.schema().match() == KeyKind.Match.CIDR
+                    && file.schema().key().contains(name);
+            if (InertCells.standsFor(cells.get(cell), old, runsOn(name))
+                    || (isRange && cells.get(cell).equals(IpPrefixes.withLength(old)))) {
                 cells.set(cell, old);
             } else if (returned == null && kind != null && kind.columns().contains(cell)) {
                 cells.set(cell, InertCells.bare(cells.get(cell)));

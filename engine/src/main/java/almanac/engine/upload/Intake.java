@@ -9,11 +9,14 @@ import almanac.engine.node.Node;
 import almanac.engine.port.Body;
 import almanac.engine.port.DigestKind;
 import almanac.engine.port.RowParser;
+import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.format.cells.InertCells;
 import almanac.format.cells.Names;
 import almanac.format.cells.Schema;
+import almanac.format.snapshot.ColumnHistory;
+import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -95,10 +98,10 @@ final class Intake implements AutoCloseable {
                 .map(column -> spelled.getOrDefault(column, column))
                 .toList());
         RowParser.Source file = node.await(source());
-        // An export spells its keys as the table does.
-        RangeAnswer ranges = upload.plan() instanceof UploadPlan.AsEdits
-                ? RangeAnswer.of(null, null, asInFile.columns())
-                : node.placement(upload.table()).ranges();
+        RangeAnswer own =
+                upload.plan() instanceof UploadPlan.AsEdits ? upload.options().rangesOf(asInFile) : null;
+        // Whatever the option says of the rows that were added to an export, its own keys have their lengths.
+        RangeAnswer ranges = own != null ? own : recalled(upload, schema);
         RowParser.Reading<T> rows = CheckedReading.of(
                 ranges == null ? file : file.recalling(ranges),
                 asInFile,
@@ -108,6 +111,33 @@ final class Intake implements AutoCloseable {
                 handlers);
         reading = rows;
         return rows;
+    }
+
+    /**
+     * The table's answer about ranges, if it had that when the file was sent or exported, and each of the file's names means the column
+     * that it meant when the answer was given.
+     */
+    private @Nullable RangeAnswer recalled(Upload upload, Schema schema) {
+        RangeAnswer answer = node.placement(upload.table()).ranges();
+        if (answer == null) {
+            return null;
+        }
+        boolean isLater = upload.plan() instanceof UploadPlan.AsEdits
+                ? answer.since() > upload.base()
+                : upload.origin() instanceof Origin origin
+                        && origin.opening() instanceof Origin.Opening opening
+                        && answer.since() > opening.last();
+        Table table = node.table(upload.table());
+        ColumnHistory history = table.lineage().columns();
+        if (isLater || !table.exists() || !history.reaches(answer.since())) {
+            return null;
+        }
+        Map<Long, String> then =
+                history.namesSince(answer.since(), table.columns()).getFirst();
+        boolean meansTheSame = upload.columns().asRead(table, schema).names().entrySet().stream()
+                .allMatch(column ->
+                        Schema.fold(column.getValue()).equals(Schema.fold(then.getOrDefault(column.getKey(), ""))));
+        return meansTheSame ? answer : null;
     }
 
     /** Reads to the end. Empty if the file can't be read. */

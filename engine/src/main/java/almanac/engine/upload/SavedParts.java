@@ -101,6 +101,15 @@ final class SavedParts {
 
     /** A part of a new table may have come before part 1, with its columns in another order. */
     private Received reordered(Received part, Schema from, Schema to, int number) {
+        if (to.match() == KeyKind.Match.CIDR
+                && Schema.indexOf(from.key(), to.key().getFirst()) < 0) {
+            // Its ranges were made, or ruled out, by another column, and their first addresses may be gone.
+            throw ErrorCode.INVALID_CSV
+                    .because("Part " + number + " came before part 1, so its ranges were read with "
+                            + KeyChoice.describe(from) + " as their key. Send the files again with key="
+                            + to.key().getFirst() + ".")
+                    .with("part", number);
+        }
         int[] places = to.columns().stream()
                 .mapToInt(column -> Schema.indexOf(from.columns(), column))
                 .toArray();

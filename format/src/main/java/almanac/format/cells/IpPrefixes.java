@@ -44,6 +44,11 @@ public final class IpPrefixes {
         return address == null || hostBits < 0 ? List.of() : List.of(prefix(address.value, hostBits, address.bits));
     }
 
+    /** A valid key, with the length that it has as a single address if it is written without one. */
+    public static String withLength(String key) {
+        return key.contains("/") ? key : key + (key.contains(":") ? "/128" : "/32");
+    }
+
     public static boolean isAddress(String text) {
         return pointOf(text) != null;
     }

@@ -58,7 +58,7 @@ final class RangeQuestion {
                             ? "If so, write each range's last address into the file, and name that column with range_end=."
                             : "Load such ranges with " + option + column + ".")
                     + " If the keys are single addresses, pass range_end=" + CsvLayout.NO_RANGE_END
-                    + ". The table remembers the answer.";
+                    + ". The table remembers the answer of a replace.";
         }
     }
 

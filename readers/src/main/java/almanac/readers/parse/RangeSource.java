@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A file of any format, whose ranges of addresses may not be written as prefixes. One row may then become hundreds, so its chunks are
  * kept as they were written, and a chunk of {@link RangeRows} is made only when it is asked for.
  *
- * @param recalled what its table remembers of earlier files
+ * @param recalled what its table remembers of earlier files, or the file's own answer if it is known to be a changed export
  */
 record RangeSource(
         RowParser.Source file,
@@ -37,7 +37,7 @@ record RangeSource(
     public <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
         List<String> stored = schema.columns().subList(0, schema.columns().size() - (dialect.marksDeletions() ? 1 : 0));
         RangeAnswer answer = dialect.layout().rangesOf(stored);
-        boolean isRecalled = answer == null;
+        boolean isRecalled = answer == null || answer.equals(recalled);
         if (answer == null && schema.match() == KeyKind.Match.CIDR) {
             if (recalled == null || !recalled.holdsFor(stored)) {
                 return RangeQuestion.read(

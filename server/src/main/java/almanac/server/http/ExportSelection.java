@@ -1,10 +1,15 @@
 package almanac.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
 import almanac.engine.history.RowQuery;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import almanac.format.cells.Cells;
+import almanac.format.cells.IpPrefixes;
+import almanac.format.cells.KeyKind;
 import almanac.format.cells.RowFilter;
 import almanac.format.cells.Schema;
 import almanac.readers.options.Fields;
@@ -21,7 +26,33 @@ import org.jspecify.annotations.Nullable;
  */
 record ExportSelection(RowQuery query, @Nullable List<String> columns) {
     /** As {@link ExportFormat#format} takes them. */
-    record Slice(Schema schema, List<byte[]> keys, List<byte[]> cells) {}
+    record Slice(Schema schema, List<byte[]> keys, List<byte[]> cells) {
+        /** Writes each key that is a single address as a prefix. */
+        Slice withLengths() {
+            if (schema.match() != KeyKind.Match.CIDR) {
+                return this;
+            }
+            int key = Schema.indexOf(schema.cellNames(), schema.key().getFirst());
+            return new Slice(
+                    schema,
+                    keys,
+                    cells.stream().map(row -> withLength(row, key)).toList());
+        }
+
+        private static byte[] withLength(byte[] row, int key) {
+            Decoder stored = new Decoder(row);
+            for (int cell = 0; cell < key; cell++) {
+                var _ = stored.bytes();
+            }
+            String written = new String(stored.bytes(), UTF_8);
+            if (written.contains("/")) {
+                return row;
+            }
+            List<String> texts = new ArrayList<>(Cells.decode(row));
+            texts.set(key, IpPrefixes.withLength(written));
+            return Cells.encode(texts);
+        }
+    }
 
     static ExportSelection of(Fields options) {
         return new ExportSelection(queryOf(options), options.repeated("columns"));

@@ -2,6 +2,7 @@ package almanac.server.http;
 
 import almanac.engine.catalog.Identity;
 import almanac.engine.core.Cbor;
+import almanac.engine.core.RangeAnswer;
 import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
 import almanac.engine.node.Node;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends an export. The reply's head waits for the first rows, so that an early failure still gets its own status. */
 final class ExportStream implements Reads.Output, AutoCloseable {
+    private final Node node;
     private final Exchange exchange;
     private final TableName table;
     private final @Nullable String upload;
@@ -36,8 +38,13 @@ final class ExportStream implements Reads.Output, AutoCloseable {
     /** What goes before the next bytes: at first the file's header, and then any line break that was held back. */
     private volatile byte[] unsent = {};
 
+    /** Whether the table takes a key without a length for the start of a range, so that a single address needs one. */
+    private volatile boolean addsLengths;
+
     /** {@code upload} is the one in review whose rows these are, if any. */
-    ExportStream(Exchange exchange, TableName table, @Nullable String upload, @Nullable Identity cluster) {
+    ExportStream(Exchange exchange, TableName table, @Nullable String upload, Node node) {
+        this.node = node;
+        Identity cluster = node.catalog().get(Identity.FAMILY, "");
         this.upload = upload;
         this.exchange = exchange;
         this.table = table;
@@ -61,6 +68,7 @@ final class ExportStream implements Reads.Output, AutoCloseable {
     public boolean wants(long exported, Schema schema) {
         var _ = selection.schemaOf(schema);
         version = exported;
+        addsLengths = node.placement(table).ranges() instanceof RangeAnswer answer && answer.namesColumn();
         return wantsBody && !isHeld();
     }
 
@@ -76,6 +84,9 @@ final class ExportStream implements Reads.Output, AutoCloseable {
     @Override
     public byte[] format(Schema schema, List<byte[]> keys, List<byte[]> cells) {
         ExportSelection.Slice slice = selection.from(schema, keys, cells);
+        if (addsLengths) {
+            slice = slice.withLengths();
+        }
         return format.format(slice.schema(), slice.keys(), slice.cells());
     }
 
@@ -85,7 +96,7 @@ final class ExportStream implements Reads.Output, AutoCloseable {
     }
 
     /** Sends what a task writes to it. */
-    CompletableFuture<Reply> from(Node node, Runnable writeRows) {
+    CompletableFuture<Reply> from(Runnable writeRows) {
         return exchange.capacity
                 .run(() -> {
                     try (ExportStream _ = this) {
@@ -123,7 +134,7 @@ final class ExportStream implements Reads.Output, AutoCloseable {
     }
 
     private String tag() {
-        return "\"" + version + "-" + HexFormat.of().toHexDigits(choices) + '"';
+        return "\"" + version + "-" + HexFormat.of().toHexDigits(addsLengths ? ~choices : choices) + '"';
     }
 
     /** Plain CSV has no end of its own. So no piece but the last ends with a line break, and a reply that stops between two shows it. */

@@ -3,7 +3,6 @@ package almanac.server.http;
 import static almanac.server.http.Reply.fields;
 
 import almanac.engine.Engine;
-import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.Ids;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
@@ -226,9 +225,8 @@ final class HistoryRoutes {
     private CompletableFuture<Reply> export(Exchange exchange) {
         TableName table = exchange.table();
         Long version = exchange.options().number("version");
-        ExportStream stream =
-                new ExportStream(exchange, table, null, engine.node().catalog().get(Identity.FAMILY, ""));
-        return stream.from(engine.node(), () -> engine.reads().export(table, version, stream, exchange.charge()));
+        ExportStream stream = new ExportStream(exchange, table, null, engine.node());
+        return stream.from(() -> engine.reads().export(table, version, stream, exchange.charge()));
     }
 
     private Map<String, Object> commit(Reads.Committed committed) {

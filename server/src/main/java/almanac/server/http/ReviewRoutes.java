@@ -3,7 +3,6 @@ package almanac.server.http;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Engine;
-import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.Ids;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
@@ -59,10 +58,8 @@ final class ReviewRoutes {
     private CompletableFuture<Reply> export(Exchange exchange) {
         TableName table = exchange.table();
         long upload = UploadRoutes.id(exchange);
-        ExportStream stream = new ExportStream(
-                exchange, table, Ids.text(upload), engine.node().catalog().get(Identity.FAMILY, ""));
+        ExportStream stream = new ExportStream(exchange, table, Ids.text(upload), engine.node());
         return stream.from(
-                engine.node(),
                 () -> reviews().export(table, exchange.grant().credential(), upload, stream, exchange.charge()));
     }
 
