@@ -7,6 +7,7 @@ import {
   button,
   cell,
   cluster,
+  EDITS,
   HOSTS,
   name,
   openTable,
@@ -140,7 +141,7 @@ export function access() {
     const { id, token } = await cluster.call("POST", `${TENANT}/tokens`, { access: "write" });
     await openTable(HOSTS, token);
     await page.route(
-      /\/row\?key=web-1$/,
+      EDITS,
       async (route) => {
         await route.fetch();
         await cluster.call("DELETE", `${TENANT}/tokens/${id}`);

@@ -136,6 +136,9 @@ export async function dropWholeFile(fileName, content) {
   await button("No, replace the table with it").click();
 }
 
+/** Where the page writes rows. */
+export const EDITS = /\/edits$/;
+
 /**
  * Holds requests back until the function that it gives is called.
  * @param {RegExp} url

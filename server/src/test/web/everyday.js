@@ -13,6 +13,7 @@ import {
   download,
   dropFile,
   dropWholeFile,
+  EDITS,
   HOSTS,
   name,
   numberedRows,
@@ -121,7 +122,7 @@ export function everyday() {
   it("notices a colleague's change that lands between its check and its write", async () => {
     await openTable();
     let raced = false;
-    await page.route(/\/row\?key=web-1$/, async (route) => {
+    await page.route(EDITS, async (route) => {
       if (!raced) await colleagueSets("web-1", { tier: "theirs" });
       raced = true;
       await route.continue();
@@ -139,7 +140,7 @@ export function everyday() {
     await openTable();
     /** @type {string[]} */
     const keys = [];
-    await page.route(/\/row\?key=web-1$/, async (route) => {
+    await page.route(EDITS, async (route) => {
       keys.push(route.request().headers()["idempotency-key"]);
       const response = await route.fetch();
       await (keys.length === 1 ? route.abort() : route.fulfill({ response }));

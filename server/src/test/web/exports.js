@@ -148,17 +148,27 @@ export function returnedExports() {
     });
   }
 
-  it("takes no other column's cell for one that was changed back, after two have swapped names", async () => {
-    await openTable();
-    await cluster.call("POST", `${table}/columns`, { rename: { team: "tier", tier: "team" } });
-    await dropChanged(HOSTS.replace("gold", "other"));
-    await commit().click();
-    await see("Saved the changes as version 3");
-    await dropChanged(HOSTS.replace("bronze", "tin"));
-    await commit().click();
-    await see("Saved the changes as version 4");
-    assert.deepEqual(await storedRows(), ["web-1,core,other", "web-2,core,silver", "web-3,search,tin"]);
-  });
+  for (const [first, second] of [
+    ["team", "tier"],
+    ["2023", "2024"],
+  ]) {
+    it(`takes no other column's cell for one that was changed back, after ${first} and ${second} have swapped names`, async () => {
+      const file = HOSTS.replace("team,tier", `${first},${second}`);
+      await openTable(file);
+      await cluster.call("POST", `${table}/columns`, { rename: { [first]: second, [second]: first } });
+      await dropChanged(file.replace("gold", "other"));
+      await commit().click();
+      await see("Saved the changes as version 3");
+      await dropChanged(file.replace("bronze", "tin"));
+      await commit().click();
+      await see("Saved the changes as version 4");
+      const rows = await Promise.all(["web-1", "web-2", "web-3"].map(storedRow));
+      assert.deepEqual(
+        rows.map((row) => `${row[second]},${row[first]}`),
+        ["core,other", "core,silver", "search,tin"],
+      );
+    });
+  }
 
   it("offers no Cancel while it changes rows back, which nothing can stop", async () => {
     await openTable();

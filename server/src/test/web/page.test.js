@@ -15,6 +15,7 @@ import { proxies } from "./proxies.js";
 import { refusals } from "./refusals.js";
 import { reviews } from "./reviews.js";
 import { slips } from "./slips.js";
+import { swaps } from "./swaps.js";
 import { transfers } from "./transfers.js";
 import { typing } from "./typing.js";
 
@@ -37,6 +38,7 @@ describe("the web page", { timeout: 2_400_000 }, () => {
     reviews,
     transfers,
     proxies,
+    swaps,
   ])
     describe(tests.name, tests);
 });

@@ -2,10 +2,21 @@
 
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import { button, dropWholeFile, HOSTS, name, openTable, page, press, see, storedRow, typeInto } from "./browser.js";
+import {
+  button,
+  dropWholeFile,
+  EDITS,
+  HOSTS,
+  name,
+  openTable,
+  page,
+  press,
+  see,
+  storedRow,
+  typeInto,
+} from "./browser.js";
 
 const POLL = /\/uploads\/\w+$/;
-const PATCH = /\/row\?key=web-1$/;
 const UNKNOWN = /isn't known whether/;
 const refusal = (/** @type {number} */ status, /** @type {string} */ code) => ({
   status,
@@ -35,7 +46,7 @@ export function proxies() {
   /** @param {...Reply} replies to the first attempts */
   async function edit(...replies) {
     await openTable();
-    await replaceReplies(PATCH, ...replies);
+    await replaceReplies(EDITS, ...replies);
     await typeInto("gold", "tin");
     await press("Enter");
     const said = await page.locator(".toast").filter({ hasNotText: "Trying again" }).innerText();

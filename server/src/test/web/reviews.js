@@ -65,6 +65,23 @@ export function reviews() {
     assert.equal((await storedRows())[0], "web-1,core,gold");
   });
 
+  it("overwrites only the edits that the preview counted, as a replace does", async () => {
+    await openTable();
+    await cluster.call("PATCH", table, { overwrite_edits: true });
+    await colleagueSets("web-1", { team: "early" });
+    await see("version 2");
+    await dropWholeFile("hosts.csv", NEXT);
+    await see("What will change");
+    await colleagueSets("web-2", { tier: "late" });
+    await button("Send for review").click();
+    await see("The preview is out of date");
+    await button("Upload anyway").click();
+    await button("Approve").click();
+    await button("Make it live").click();
+    await review().waitFor({ state: "detached" });
+    assert.deepEqual(await storedRows(), ["web-1,core,tin", "web-2,core,late", "web-4,search,gold"]);
+  });
+
   it("says why an approval came too late", async () => {
     await cluster.call("POST", `${table}/replace?review=true`, NEXT);
     await visit(`#/tenants/acme/${name}/upload`, writeToken);

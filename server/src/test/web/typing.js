@@ -7,6 +7,7 @@ import {
   cell,
   cluster,
   colleagueSets,
+  EDITS,
   HOSTS,
   holdBack,
   name,
@@ -192,7 +193,7 @@ export function typing() {
   it("leaves the typing where it is when a row that was added earlier arrives", async () => {
     await openTable();
     await button("Add row").click();
-    await page.route(/\/row\?key=web-0$/, async (route) => {
+    await page.route(EDITS, async (route) => {
       await cell("gold").click();
       await press("t");
       await route.continue();
@@ -254,7 +255,7 @@ export function typing() {
     await cell("gold").click();
     await press(..."tin", "Enter");
     await see("Saved as version 2");
-    const release = await holdBack(/\/row\?key=web-2$/);
+    const release = await holdBack(EDITS);
     await cell("silver").click();
     await press(..."oops", "Enter", "Control+z");
     release();
@@ -272,7 +273,7 @@ export function typing() {
 
   it("undoes the edit in sight, and not one of another table that was saved after it", async () => {
     await openTable();
-    const release = await holdBack(/\/row\?key=web-1$/);
+    const release = await holdBack(new RegExp(`/${name}/edits$`));
     await cell("gold").click();
     await press(..."tin", "Enter");
     await goToPrices();
@@ -288,7 +289,7 @@ export function typing() {
 
   it("offers no Undo for a deletion whose rows the user has left", async () => {
     await openTable();
-    const release = await holdBack(/\/row\?key=web-1$/);
+    const release = await holdBack(EDITS);
     await cell("gold").click();
     await press("Delete");
     await button("Delete").click();
@@ -408,7 +409,7 @@ export function typing() {
   it("adds rows that are typed one after another, however late each is saved", async () => {
     await openTable();
     await button("Add row").click();
-    const release = await holdBack(/\/row\?key=a$/);
+    const release = await holdBack(EDITS);
     await press("a", "Tab", "1", "Enter", "b", "Tab", "2", "Enter");
     await button("Add row").click();
     await press("c", "Tab");
@@ -452,7 +453,7 @@ export function typing() {
 
   it("leaves Find as it is typed when a row that was added earlier arrives", async () => {
     await openTable();
-    const release = await holdBack(/\/row\?key=a-2$/);
+    const release = await holdBack(EDITS);
     await press("n", ..."a-2", "Enter", "Escape", "/", ..."web-");
     release();
     await see("Added in version 2");

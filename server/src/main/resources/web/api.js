@@ -86,6 +86,14 @@ export function hasCode(error, code) {
 }
 
 /**
+ * Whether an edit was refused for what came after its `unchanged_since`.
+ * @param {unknown} error
+ */
+export function isOvertaken(error) {
+  return ["row_changed", "version_expired", "conflict", "row_not_found"].some((code) => hasCode(error, code));
+}
+
+/**
  * Whether another attempt may fare better. Full disks don't clear in seconds, lost files don't come back, and a body doesn't shrink.
  * @param {unknown} error
  */
@@ -180,26 +188,18 @@ async function replyOf(response, { expects }) {
 /**
  * @param {string} path
  * @param {Call} call with a body, it is sent as a POST
- * @returns {Promise<{reply: any, etag: string}>}
+ * @returns {Promise<any>}
  */
-export async function readTagged(path, call = {}) {
+export async function read(path, call = {}) {
   for (let attempts = 1; ; attempts++) {
     try {
       const response = await request(call.body ? "POST" : "GET", path, call);
-      return { reply: await replyOf(response, call), etag: response.headers.get("ETag") ?? "" };
+      return await replyOf(response, call);
     } catch (error) {
       if (!isPassing(error) || attempts === READ_ATTEMPTS) throw error;
       await pause(300 * attempts);
     }
   }
-}
-
-/**
- * @param {string} path
- * @param {Call} [call]
- */
-export async function read(path, call) {
-  return (await readTagged(path, call)).reply;
 }
 
 /**

@@ -1,10 +1,15 @@
 // The dialogs that add, rename and remove a column, and the words for such a change.
 
+import { undoEffects } from "./column-undo.js";
 import { confirm } from "./dialogs.js";
-import { paragraph } from "./dom.js";
+import { element, paragraph } from "./dom.js";
+import { afterWaiting } from "./focus.js";
 import { field, input } from "./forms.js";
+import { requireNames } from "./names.js";
 import { state } from "./store.js";
-import { toast } from "./toasts.js";
+import { toast, toastError } from "./toasts.js";
+import { currentView } from "./view.js";
+import { messageOf } from "./words.js";
 
 /** @typedef {import("./table.js").Table} Table */
 
@@ -13,6 +18,7 @@ export function addColumn(table) {
   const typed = state({ name: "" });
   return change(
     table,
+    { version: table.version, columns: [] },
     { title: "Add a column", accept: "Add it" },
     () => [{ add: [typed.name.trim()] }, `Added ${typed.name.trim()}`],
     () => [
@@ -25,11 +31,13 @@ export function addColumn(table) {
 /**
  * @param {Table} table
  * @param {string} column
+ * @param {number} version in which its user saw it
  */
-export function renameColumn(table, column) {
+export function renameColumn(table, column, version) {
   const typed = state({ name: column });
   return change(
     table,
+    { version, columns: [column] },
     { title: `Rename ${column}`, accept: "Rename it" },
     () => [{ rename: { [column]: typed.name.trim() } }, `Renamed ${column} to ${typed.name.trim()}`],
     () => [
@@ -42,10 +50,12 @@ export function renameColumn(table, column) {
 /**
  * @param {Table} table
  * @param {string} column
+ * @param {number} version in which its user saw it
  */
-export function removeColumn(table, column) {
+export function removeColumn(table, column, version) {
   return change(
     table,
+    { version, columns: [column] },
     { title: `Remove ${column}?`, accept: "Remove it", danger: true, wary: true },
     () => [{ remove: [column] }, `Removed ${column}`],
     () => [
@@ -57,15 +67,43 @@ export function removeColumn(table, column) {
 
 /**
  * @param {Table} table
+ * @param {Named} named
  * @param {{title: string, accept: string, danger?: boolean, wary?: boolean}} question
  * @param {() => [body: object, news: string]} wanted
  * @param {() => Content} content
  */
-async function change(table, question, wanted, content) {
-  const action = () => table.commit("POST", "/columns", { body: wanted()[0] });
-  if (await confirm({ ...question, table, action }, content)) {
-    toast(wanted()[1]);
-    await table.refresh();
+async function change(table, named, question, wanted, content) {
+  let [checked, saved] = [0, 0];
+  const action = async () => {
+    const description = await table.described();
+    requireNames(description, named);
+    checked = description.version;
+    saved = await table.commit("POST", "/columns", { body: wanted()[0] });
+  };
+  if (!(await confirm({ ...question, table, action }, content))) return;
+  toast(wanted()[1]);
+  await table.refresh();
+  if (named.columns.length > 0 && saved > checked + 1) await offerUndoIfOvertaken(table, checked, saved);
+}
+
+/**
+ * A change of columns takes no condition, so another may have come between its check and its commit.
+ * @param {Table} table
+ * @param {number} checked
+ * @param {number} saved
+ */
+async function offerUndoIfOvertaken(table, checked, saved) {
+  try {
+    const commits = await table.commitsAfter(checked);
+    const mayRename = (/** @type {Commit} */ { action }) => !["edit", "as_edits", "expiry", "merge"].includes(action);
+    const own = commits.find(({ version }) => version === saved);
+    const other = commits.find((commit) => commit.version < saved && mayRename(commit));
+    if (own && other) {
+      const warning = `Version ${other.version} came just before your change, which may have met another column than you meant.`;
+      await askToUndo(table, own, await plannedUndo(table, own), warning);
+    }
+  } catch (error) {
+    toastError(`The table changed just before version ${saved}. See that it met the right column. ${messageOf(error)}`);
   }
 }
 
@@ -86,12 +124,44 @@ export function columnChangeText({ added_columns: added, removed_columns: remove
  * @param {Commit} commit of the kind `columns`
  */
 export async function undoColumnChange(table, commit) {
+  const view = currentView();
+  return afterWaiting(
+    plannedUndo(table, commit),
+    async (effects) => !view.aborted && askToUndo(table, commit, effects),
+  );
+}
+
+/**
+ * @param {Table} table
+ * @param {Commit} commit
+ */
+async function plannedUndo(table, commit) {
+  const { version, columns, replaced_at: replacedAt } = await table.described();
+  const later = replacedAt > commit.version ? await table.commitsAfter(commit.version) : [];
+  return undoEffects(commit, later.filter((other) => other.version <= version).reverse(), columns);
+}
+
+/**
+ * @param {Table} table
+ * @param {Commit} commit
+ * @param {string[]} effects
+ * @param {string} [warning]
+ */
+async function askToUndo(table, commit, effects, warning) {
+  if (effects.length === 0) {
+    toast("That change of columns has been taken back already.");
+    return false;
+  }
   const action = async () => {
+    if (`${await plannedUndo(table, commit)}` !== `${effects}`)
+      throw new Error("The columns have changed meanwhile. Cancel, and open this again.");
     toast(`Undone, as version ${await table.commit("POST", `/uploads/${commit.upload}/undo`)}`);
   };
   const isUndone = await confirm({ title: `Undo version ${commit.version}?`, table, accept: "Undo it", action }, () => [
+    warning && element("p", "note warn", warning),
     paragraph(`It ${columnChangeText(commit) || "added columns"}.`),
-    paragraph("Only that is taken back, and later edits and merges stay. Files must then have the columns as before."),
+    effects.map((effect) => paragraph(effect)),
+    paragraph("Later edits and merges stay. Files must then have the columns as the undo leaves them."),
   ]);
   if (isUndone) await table.refresh();
   return isUndone;

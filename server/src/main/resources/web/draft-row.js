@@ -9,7 +9,7 @@ import { TextBox } from "./text-box.js";
 import { toastError } from "./toasts.js";
 
 /**
- * @typedef {{key: KeyColumns, columns: string[]}} Shape
+ * @typedef {Named & {key: KeyColumns}} Shape
  * @typedef {{shape: Shape, boxes: TextBox[], isSaving: boolean, hasHadInput?: boolean}} Draft
  */
 
@@ -33,11 +33,16 @@ export class Drafts extends State {
   /** @type {Draft[]} */
   all = [];
   #add;
+  #shown;
 
-  /** @param {(shape: Shape, row: Row) => Promise<boolean>} add says whether the row was saved */
-  constructor(add) {
+  /**
+   * @param {(shape: Shape, row: Row) => Promise<boolean>} add says whether the row was saved
+   * @param {() => Shape} shown by the headings
+   */
+  constructor(add, shown) {
     super();
     this.#add = add;
+    this.#shown = shown;
   }
 
   /**
@@ -75,6 +80,8 @@ export class Drafts extends State {
       keyColumnsOf(shape).includes(column) ? text.replace(/\r?\n$/, "") : text;
     const row = Object.fromEntries(shape.columns.map((column, index) => [column, typed(column, boxes[index].read())]));
     if (await this.#add(shape, row)) this.#remove(draft);
+    // Its user has been told to look, and sees the same headings.
+    else if (!this.#isOutdated(draft)) draft.shape = this.#shown();
     draft.isSaving = false;
   }
 
@@ -111,20 +118,21 @@ export class Drafts extends State {
     focusOn(".add-row");
   }
 
-  /** @param {Shape} shown by the headings */
-  draw(shown) {
-    return this.all.map((draft) => this.#drawOne(draft, shown));
+  /** @param {Draft} draft */
+  #isOutdated({ shape }) {
+    return JSON.stringify(shape.columns) !== JSON.stringify(this.#shown().columns);
   }
 
-  /**
-   * @param {Draft} draft
-   * @param {Shape} shown
-   */
-  #drawOne(draft, shown) {
+  draw() {
+    return this.all.map((draft) => this.#drawOne(draft));
+  }
+
+  /** @param {Draft} draft */
+  #drawOne(draft) {
     const { shape, boxes, isSaving } = draft;
     const keyColumns = keyColumnsOf(shape);
     // Fields keep their places under the user's typing, so each says its column once the headings no longer do.
-    const isOutdated = JSON.stringify(shape.columns) !== JSON.stringify(shown.columns);
+    const isOutdated = this.#isOutdated(draft);
     const onKeyDown = (/** @type {KeyboardEvent} */ event) => {
       if (event.isComposing) return;
       // Enter has begun this row after saving the last, and its fields have nothing of their own to undo.
@@ -133,7 +141,7 @@ export class Drafts extends State {
       if (event.key !== "Enter" || event.shiftKey) return;
       if (!(event.target instanceof Element && event.target.matches("textarea, .primary"))) return;
       event.preventDefault();
-      this.#save(draft, shown);
+      this.#save(draft, this.#shown());
     };
     const onInput = () => {
       draft.hasHadInput = true;

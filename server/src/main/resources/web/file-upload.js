@@ -46,6 +46,8 @@ export class FileUpload extends State {
   #form = createRef();
   /** @type {{example?: string} | null | undefined} undefined until the file is searched, and null once none is in doubt */
   #apostrophes;
+  /** @type {Query} of the last sending, with what its user agreed to in a preview */
+  #sent = {};
 
   /**
    * @param {import("./table.js").Table} table
@@ -211,7 +213,9 @@ export class FileUpload extends State {
       actions(
         button("Preview changes", () => this.#preview(), { class: "primary" }),
         button("Upload without a preview", async () => (await this.#isSettled()) && this.#commit(this.#options.read())),
-        this.#reviewButton(),
+        this.#reviewButton(
+          async () => (await this.#isSettled()) && this.#commit({ ...this.#options.read(), review: true }),
+        ),
       ),
       this.#options.mode !== "edits" && report.expiryWarning(this.#table),
     ];
@@ -226,6 +230,7 @@ export class FileUpload extends State {
   async #run(options, finish, checkBase) {
     drawNow();
     if (this.#form.current?.reportValidity() === false) return null;
+    this.#sent = options;
     const steps = new Steps(Boolean(options.dry_run));
     return this.#work(
       options.dry_run ? "Previewing" : "Uploading",
@@ -235,12 +240,12 @@ export class FileUpload extends State {
     );
   }
 
-  /** Only a whole file can be reviewed. */
-  #reviewButton() {
+  /**
+   * Only a whole file can be reviewed.
+   * @param {() => unknown} send
+   */
+  #reviewButton(send) {
     const { mode } = this.#options;
-    const send = async () => {
-      if (await this.#isSettled()) await this.#run({ ...this.#options.read(), review: true }, this.#onReview);
-    };
     return mode !== "merge" && mode !== "edits" && button("Send for review", send);
   }
 
@@ -282,7 +287,7 @@ export class FileUpload extends State {
         element("h2", {}, "What will change"),
         actions(
           button("Preview again", () => this.#preview()),
-          this.#reviewButton(),
+          this.#reviewButton(() => this.#commitAsPreviewed({ ...agreed, review: true }, previewed, preview)),
           button(`${verb} ${table.name}`, () => this.#commitAsPreviewed(agreed, previewed, preview), {
             class: "primary",
           }),
@@ -372,6 +377,7 @@ export class FileUpload extends State {
    * @param {Preview} [preview]
    */
   async #commit(options, checkBase, preview) {
+    if (options.review) return this.#run(options, this.#onReview, checkBase);
     const table = this.#table;
     const result = await this.#run(options, async (/** @type {UploadResult} */ committed) => committed, checkBase);
     if (!result) return;
@@ -430,7 +436,8 @@ export class FileUpload extends State {
         expired
           ? button("Export again", () => offerExport(table, table.version))
           : button("Try again", () => this.#start()),
-        hasCode(error, "too_many_changed") && this.#reviewButton(),
+        hasCode(error, "too_many_changed") &&
+          this.#reviewButton(() => this.#commit({ ...this.#sent, dry_run: undefined, review: true })),
       ),
     ];
     const end = error instanceof OutcomeUnknown ? "may or may not be saved" : "failed";

@@ -23,19 +23,19 @@ const leave = () => focusOn(".grid .drafts", { preventScroll: true });
  * @typedef {import("./row-pages.js").Screen} Screen
  * @typedef {{key: string, column: string}} Place
  *
- * @typedef {Place & {seen: Row, text: TextBox, bySpace: boolean}} Editor
+ * @typedef {Place & {seen: Seen, text: TextBox, bySpace: boolean}} Editor
  * A space may have been meant to scroll, so if one opened it, only Enter or Tab saves spaces alone.
  *
  * @typedef {object} GridActions
- * @property {(key: string, seen: Row, column: string, value: string) => Promise<unknown>} save
- * @property {(key: string, seen: Row) => Promise<boolean>} mayRemove
- * @property {(key: string, seen: Row) => Promise<unknown>} remove
+ * @property {(key: string, seen: Seen, column: string, value: string) => Promise<unknown>} save
+ * @property {(key: string, seen: Seen) => Promise<boolean>} mayRemove
+ * @property {(key: string, seen: Seen) => Promise<unknown>} remove
  * @property {(column: string) => void} sort
  */
 
 export class Grid extends State {
-  /** @type {Pick<Screen, "key" | "columns" | "order">} */
-  shape = { key: "", columns: [], order: null };
+  /** @type {Pick<Screen, "version" | "key" | "columns" | "order">} */
+  shape = { version: 0, key: "", columns: [], order: null };
   /** @type {Map<string, Row>} by key */
   rows = new Map();
   /** @type {Place | null} the only tab stop */
@@ -167,6 +167,11 @@ export class Grid extends State {
     return { ...this.rows.get(key), ...Object.fromEntries(typed.map(({ column, value }) => [column, value])) };
   }
 
+  /** @param {string} key */
+  #seen(key) {
+    return { version: this.shape.version, row: this.#rowOf(key) };
+  }
+
   /** The selected cell, if it has the focus itself. */
   #focused() {
     return document.activeElement?.matches(`${BODY} [role=gridcell]`) ? this.selected : null;
@@ -234,7 +239,7 @@ export class Grid extends State {
 
   /** @param {string} key */
   async #remove(key) {
-    const seen = this.#rowOf(key);
+    const seen = this.#seen(key);
     if (!(await this.#actions.mayRemove(key, seen))) return;
     const place = { key, column: this.selected?.column ?? "" };
     const nearby = this.rows.has(key) ? [0, 1, -1].map((down) => this.#beside(place, down, 0)) : [];
@@ -247,8 +252,8 @@ export class Grid extends State {
   /** @param {Place} place */
   #edit({ key, column }, bySpace = false) {
     if (this.editor) return;
-    const seen = this.#rowOf(key);
-    this.editor = { key, column, seen, text: new TextBox(cellOf(seen, column)), bySpace };
+    const seen = this.#seen(key);
+    this.editor = { key, column, seen, text: new TextBox(cellOf(seen.row, column)), bySpace };
     focusOn(`${BODY} textarea`);
   }
 

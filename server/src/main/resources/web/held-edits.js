@@ -6,7 +6,8 @@ import { keyColumnsOf } from "./keys.js";
 
 const KEYS_PER_BATCH = 1000;
 const KEYS_PER_LOOKUP = 100;
-const UPLOADED_SINCE = "A file has been uploaded since this list was loaded. Look at it again first.";
+const UPLOADED_SINCE =
+  "A file has been uploaded since this list was loaded, or the columns were changed. Look at it again first.";
 
 /** @typedef {import("./table.js").Table} Table */
 
@@ -105,8 +106,8 @@ export function keepFor(table, seen, seenVersion, seconds, endsClash) {
  * @param {...import("./undo.js").Edit} steps
  */
 async function saveIfUnchanged(table, { key, version }, seenVersion, ...steps) {
-  const edits = steps.map((step) => ({ ...step, key, unchanged_since: Math.max(seenVersion, version) }));
-  await table.commit("POST", "/edits", { body: { edits } }).catch((error) => {
+  const edits = steps.map((step) => ({ ...step, key }));
+  await table.edit(edits, Math.max(seenVersion, version)).catch((error) => {
     // The row held an edit when it was listed. If the table has forgotten it, someone has cleared it.
     if (hasCode(error, "row_changed") || hasCode(error, "version_expired"))
       throw new Error("Someone has edited this row since. Look at it again first.");
@@ -146,9 +147,9 @@ export async function clearAll(table, clashes, seenVersion) {
  */
 async function clearUnchanged(table, keys, seenVersion) {
   if (keys.length === 0) return 0;
-  const edits = keys.map((key) => ({ op: "clear", key, unchanged_since: seenVersion }));
+  const edits = keys.map((key) => ({ op: "clear", key }));
   try {
-    await table.commit("POST", "/edits", { body: { edits } });
+    await table.edit(edits, seenVersion);
     return keys.length;
   } catch (error) {
     const outdated = new Set(error instanceof ApiError ? error.problem.outdated : []);

@@ -2,6 +2,7 @@
 
 import { hasCode, read } from "./api.js";
 import { columnChangeText, undoColumnChange } from "./column-changes.js";
+import { undoEffects } from "./column-undo.js";
 import { inspect } from "./commit-report.js";
 import { actions, badge, button, element, emptyState, pager, plainTable, tableRow, whenLoaded } from "./dom.js";
 import { offerExport } from "./export.js";
@@ -60,13 +61,16 @@ export function historyTab(table) {
     refusals.reload();
   };
 
-  const line = (/** @type {Page["commits"][number]} */ commit, /** @type {Page} */ { newest, lastWhole }) => {
+  const line = (/** @type {Page["commits"][number]} */ commit, /** @type {Page} */ { commits, newest, lastWhole }) => {
     const { version, kind, upload } = commit;
     const action = (/** @type {string} */ label, /** @type {() => unknown} */ run) =>
       button(label, run, { class: "quiet", "aria-label": `${label} version ${version}` });
     const { oldest_version: oldest = 0, kept_versions: kept, undoable } = table.description ?? {};
     const isReadable = kind !== "drop" && (version >= oldest || kept?.includes(version));
     const isUndoable = version >= (undoable?.version ?? lastWhole);
+    // Only the first page has all that came after a change of columns.
+    const later = () => commits.filter((other) => other.version > version).reverse();
+    const isTakenBack = () => commits[0].version === newest && undoEffects(commit, later(), []).length === 0;
     return tableRow(
       version,
       element("strong", {}, `${version}`),
@@ -84,7 +88,7 @@ export function historyTab(table) {
         upload &&
           isUndoable &&
           (kind === "columns"
-            ? mayWrite() && action("Undo", () => reloadAfter(undoColumnChange(table, commit)))
+            ? mayWrite() && !isTakenBack() && action("Undo", () => reloadAfter(undoColumnChange(table, commit)))
             : mayEdit() && action("Undo", () => reloadAfter(undoUpload(table, upload)))),
       ),
     );

@@ -1,12 +1,13 @@
-// Edits of one row. Each compares the row with what the user saw, then writes on condition that it is still that row,
+// Edits of one row. Each compares the row with what the user saw, then writes on condition that it is still that row under those names,
 // so a colleague's change is never overwritten unseen.
 
-import { hasCode, persist, readTagged } from "./api.js";
-import { changesTable } from "./changes.js";
+import { hasCode, isOvertaken, persist, read } from "./api.js";
+import { changesTable, differs } from "./changes.js";
 import { confirm } from "./dialogs.js";
 import { element, paragraph } from "./dom.js";
 import { brief, cellOf } from "./format.js";
 import { isOwnRow, keyColumnsOf, keyOf } from "./keys.js";
+import { namesOf, requireNames } from "./names.js";
 import { heldOf } from "./undo.js";
 
 const MAX_RACES = 8;
@@ -21,62 +22,65 @@ const ROW = "/row";
  * @template Result
  * @param {Table} table
  * @param {string} key
- * @param {(row: Row | null, condition: Record<string, string>) => Promise<Result>} attempt
+ * @param {Named} named
+ * @param {(row: Row | null, save: (edit: import("./undo.js").Edit) => Promise<number>, now: Description) => Promise<Result>} attempt
  */
-async function onCurrentRow(table, key, attempt) {
+async function onCurrentRow(table, key, named, attempt) {
   for (let races = 0; races < MAX_RACES; races++) {
-    const lookUp = () => readTagged(table.path + ROW, { query: { key, min_version: table.version } });
+    const least = Math.max(table.version, named.version);
+    const lookUp = () => read(table.path + ROW, { query: { key, min_version: least }, expects: "row" });
+    /** @type {{version: number, row: Row | null}} */
     const found = await persist(lookUp).catch((error) => {
-      if (hasCode(error, "row_not_found")) return null;
+      if (hasCode(error, "row_not_found")) return { version: least, row: null };
       throw error;
     });
-    const own = found && (!table.description || isOwnRow(table.description, key, found.reply.row)) ? found : null;
+    const description = await persist(() => table.described(found.version));
+    requireNames(description, named);
+    const row = found.row && isOwnRow(description, key, found.row) ? found.row : null;
+    const since = Math.min(found.version, description.version);
     try {
-      return await attempt(own?.reply.row ?? null, own ? { "If-Match": own.etag } : { "If-None-Match": "*" });
+      return await attempt(row, (edit) => table.edit([{ ...edit, key }], since), description);
     } catch (error) {
-      if (!hasCode(error, "row_changed") && !hasCode(error, "row_not_found")) throw error;
+      if (!isOvertaken(error)) throw error;
       await table.refresh();
     }
   }
-  throw new Error("The row keeps changing. Try again in a moment.");
+  throw new Error("The table keeps changing. Try again in a moment.");
 }
 
 /**
  * @param {Table} table
  * @param {string} key
- * @param {Row} seen the row as it was when the user began
+ * @param {Seen} seen the row as it was when the user began
  * @param {string} column
  * @param {string} value
  * @returns {Promise<import("./undo.js").Saved & {replaced: string} | null>} null if nothing was written
  */
 export function saveCell(table, key, seen, column, value) {
-  const before = cellOf(seen, column);
+  const before = cellOf(seen.row, column);
   let known = before;
-  return onCurrentRow(table, key, async (row, headers) => {
+  let addsBack = false;
+  return onCurrentRow(table, key, { version: seen.version, columns: [column] }, async (row, save, now) => {
     if (!row) {
-      const body = { ...seen, [column]: value };
+      requireNames(now, namesOf(seen));
+      const after = { ...seen.row, [column]: value };
       const question = {
         title: "Someone deleted this row",
         table,
         accept: "Add it back",
         decline: "Leave it deleted",
       };
-      if (!(await confirm(question, () => changesTable([{ key, before: null, after: body }])))) return null;
+      addsBack ||= await confirm(question, () => changesTable([{ key, before: null, after }]));
+      if (!addsBack) return null;
       const absence = await heldOf(table, key);
-      const version = await table.commit("PUT", ROW, { query: { key }, body, headers });
-      return { version, replaced: before, before: absence, addedBack: true };
+      return { version: await save({ op: "put", row: after }), replaced: before, before: absence, addedBack: true };
     }
-    if (!Object.hasOwn(row, column)) throw new Error(`The column ${brief(column)} was renamed or removed meanwhile.`);
     const theirs = cellOf(row, column);
     if (theirs === value) return null;
     if (theirs !== known && !(await prefersOwn(table, key, column, before, theirs, value))) return null;
     known = theirs;
     const held = await heldOf(table, key);
-    return {
-      version: await table.commit("PATCH", ROW, { query: { key }, body: { [column]: value }, headers }),
-      replaced: theirs,
-      before: held,
-    };
+    return { version: await save({ op: "patch", row: { [column]: value } }), replaced: theirs, before: held };
   });
 }
 
@@ -127,31 +131,34 @@ export async function meansItsSpaces(table, shape, row) {
 /**
  * @param {Table} table
  * @param {string} key
- * @param {Row} row
+ * @param {Seen} added
  * @param {boolean} [undelete] whether it takes back the row's deletion, so that the table's rules don't check it
  * @returns {Promise<import("./undo.js").Saved & {replaced: Row | null} | null>} null if nothing was written
  */
-export function addRow(table, key, row, undelete) {
-  return onCurrentRow(table, key, async (existing, headers) => {
+export function addRow(table, key, added, undelete) {
+  const { row } = added;
+  /** @type {Row | null} */
+  let known = null;
+  return onCurrentRow(table, key, namesOf(added), async (existing, save) => {
     const question = { title: "That key already has a row", table, accept: "Replace it", danger: true };
-    if (existing && !(await confirm(question, () => changesTable([{ key, before: existing, after: row }]))))
-      return null;
+    const isNews = existing && differs(existing, known);
+    if (isNews && !(await confirm(question, () => changesTable([{ key, before: existing, after: row }])))) return null;
+    known = existing;
     const before = await heldOf(table, key);
-    const version = await table.commit("PUT", ROW, { query: { key, undelete }, body: row, headers });
-    return { version, before, replaced: existing };
+    return { version: await save({ op: "put", row, undelete }), before, replaced: existing };
   });
 }
 
 /**
  * @param {Table} table
  * @param {string} key
- * @param {Row} seen
+ * @param {Seen} seen
  * @returns {Promise<import("./undo.js").Saved & {row: Row} | null>} null if nothing was written
  */
 export function deleteRow(table, key, seen) {
-  return onCurrentRow(table, key, async (row, headers) => {
+  let known = seen.row;
+  return onCurrentRow(table, key, namesOf(seen), async (row, save) => {
     if (!row) return null;
-    const changed = Object.keys(row).some((column) => row[column] !== cellOf(seen, column));
     const question = {
       title: "Someone changed this row",
       table,
@@ -159,8 +166,10 @@ export function deleteRow(table, key, seen) {
       decline: "Keep it",
       danger: true,
     };
-    if (changed && !(await confirm(question, () => changesTable([{ key, before: seen, after: row }])))) return null;
+    const show = () => changesTable([{ key, before: seen.row, after: row }]);
+    if (differs(row, known) && !(await confirm(question, show))) return null;
+    known = row;
     const held = await heldOf(table, key);
-    return { version: await table.commit("DELETE", ROW, { query: { key }, headers }), row, before: held };
+    return { version: await save({ op: "delete" }), row, before: held };
   });
 }

@@ -58,7 +58,7 @@ export class RowWrites {
 
   /**
    * @param {string} key
-   * @param {Row} seen
+   * @param {Seen} seen
    * @param {string} column
    * @param {string} value
    * @param {() => ReturnType<typeof saveCell>} [save] another way to give the cell that value
@@ -68,7 +68,7 @@ export class RowWrites {
     const turn = this.#editsBegun + 1;
     const saved = await this.#write(`save “${brief(value)}”`, save);
     if (!saved) return;
-    const edited = { ...seen, [column]: value };
+    const edited = { ...seen, row: { ...seen.row, [column]: value } };
     const takeBack = async () => {
       const undone = saved.addedBack
         ? await this.#takeOutAgain(key, edited, saved)
@@ -83,17 +83,17 @@ export class RowWrites {
 
   /**
    * @param {string} key
-   * @param {Row} row
+   * @param {Seen} seen
    * @param {import("./undo.js").Saved} saved
    */
-  async #takeOutAgain(key, row, saved) {
+  async #takeOutAgain(key, seen, saved) {
     const undone = await undoAddingBack(this.#table, key, saved);
-    return undone === true ? (await deleteRow(this.#table, key, row))?.version : undone;
+    return undone === true ? (await deleteRow(this.#table, key, seen))?.version : undone;
   }
 
   /**
    * @param {string} key
-   * @param {Row} seen
+   * @param {Seen} seen
    */
   async remove(key, seen) {
     const turn = this.#editsBegun + 1;
@@ -102,7 +102,7 @@ export class RowWrites {
     const { version, row } = deleted;
     const takeBack = async () => {
       const undone = await undoDeletion(this.#table, key, deleted);
-      return undone === true ? (await addRow(this.#table, key, row, true))?.version : undone;
+      return undone === true ? (await addRow(this.#table, key, { version, row }, true))?.version : undone;
     };
     const undo = async () => {
       this.#rows.keep(key, true);
@@ -114,15 +114,15 @@ export class RowWrites {
 
   /**
    * @param {string} key
-   * @param {Row} row
+   * @param {Seen} typed
    */
-  async add(key, row) {
+  async add(key, typed) {
     this.#rows.keep(key, true);
     const turn = this.#editsBegun + 1;
-    const added = await this.#write(`add ${brief(key)}`, () => addRow(this.#table, key, row));
+    const added = await this.#write(`add ${brief(key)}`, () => addRow(this.#table, key, typed));
     if (!added) return false;
     const undo = async () => {
-      const undone = await this.#write(`take ${brief(key)} out again`, () => this.#takeOutAgain(key, row, added));
+      const undone = await this.#write(`take ${brief(key)} out again`, () => this.#takeOutAgain(key, typed, added));
       if (undone) this.#announce(`Taken out again in version ${undone}`);
     };
     // A row that has replaced another was asked about, and the history has the other.

@@ -55,14 +55,16 @@ export class RowsTab {
     this.#grid = new Grid(
       {
         save: (key, seen, column, value) => writes.save(key, seen, column, value),
-        mayRemove: (key, seen) => confirm(question, () => changesTable([{ key, before: seen, after: null }])),
+        mayRemove: (key, seen) => confirm(question, () => changesTable([{ key, before: seen.row, after: null }])),
         remove: (key, seen) => writes.remove(key, seen),
         sort: (column) => this.#sort(column),
       },
       mayEdit(),
     );
     this.#drafts = new Drafts(
-      async (shape, row) => (await meansItsSpaces(table, shape, row)) && writes.add(keyOf(shape, row), row),
+      async (shape, row) =>
+        (await meansItsSpaces(table, shape, row)) && writes.add(keyOf(shape, row), { version: shape.version, row }),
+      () => this.#grid.shape,
     );
     table.watch(() => this.#catchUp(), left);
   }
@@ -167,7 +169,7 @@ export class RowsTab {
       element(
         "div",
         "sheet",
-        this.#grid.draw(this.#drafts.draw(this.#grid.shape), this.#marks.value?.marks),
+        this.#grid.draw(this.#drafts.draw(), this.#marks.value?.marks),
         screen?.rows.length === 0 && this.#noRows(screen),
       ),
     );

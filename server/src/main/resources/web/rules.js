@@ -5,6 +5,7 @@ import { addColumn, removeColumn, renameColumn } from "./column-changes.js";
 import { confirm } from "./dialogs.js";
 import { actions, aside, button, element, paragraph, plainTable, tableRow } from "./dom.js";
 import { checkbox, choice, field, input, select } from "./forms.js";
+import { lostName, requireNames } from "./names.js";
 import { state } from "./store.js";
 import { toast } from "./toasts.js";
 
@@ -54,13 +55,19 @@ export function rulesCard(table, description) {
       element("strong", {}, column),
       inWords(ruleOf(description, column)) || aside("anything"),
       actions(
-        button("Change", () => change(table, column, ruleOf(description, column)), {
+        button("Change", () => change(table, column, description), {
           class: "quiet",
           "aria-label": `Change the rule for ${column}`,
         }),
-        button("Rename", () => renameColumn(table, column), { class: "quiet", "aria-label": `Rename ${column}` }),
+        button("Rename", () => renameColumn(table, column, description.version), {
+          class: "quiet",
+          "aria-label": `Rename ${column}`,
+        }),
         ![description.key].flat().includes(column) &&
-          button("Remove", () => removeColumn(table, column), { class: "quiet", "aria-label": `Remove ${column}` }),
+          button("Remove", () => removeColumn(table, column, description.version), {
+            class: "quiet",
+            "aria-label": `Remove ${column}`,
+          }),
       ),
     );
   return element(
@@ -75,9 +82,10 @@ export function rulesCard(table, description) {
 /**
  * @param {Table} table
  * @param {string} column
- * @param {Rule} seen
+ * @param {Description} shown
  */
-async function change(table, column, seen) {
+async function change(table, column, shown) {
+  const seen = ruleOf(shown, column);
   const choices = seen.one_of?.join("\n") ?? "";
   const typed = state({
     required: seen.required ?? false,
@@ -104,7 +112,7 @@ async function change(table, column, seen) {
     title: `Rule for ${column}`,
     table,
     accept: "Save the rule",
-    action: () => save(table, column, seen, wanted()),
+    action: () => save(table, column, shown, wanted()),
   };
   const isSaved = await confirm(question, () => [
     choice(checkbox(typed, "required"), "Must not be empty", "An empty cell passes everything below."),
@@ -127,17 +135,17 @@ async function change(table, column, seen) {
  * The request replaces all rules, so it carries the other columns' as they are now.
  * @param {Table} table
  * @param {string} column
- * @param {Rule} seen
+ * @param {Description} shown
  * @param {object} rule
  */
-async function save(table, column, seen, rule) {
+async function save(table, column, shown, rule) {
+  const named = { version: shown.version, columns: [column] };
   for (;;) {
-    await table.refresh();
-    const { description } = table;
-    if (table.failure || !description) throw table.failure ?? new Error("The table has been dropped.");
+    const description = await table.described();
+    requireNames(description, named);
     const present = ruleOf(description, column);
     if (exactly(present) === exactly(rule)) return;
-    if (exactly(present) !== exactly(seen)) {
+    if (exactly(present) !== exactly(ruleOf(shown, column))) {
       throw new Error(
         `Someone has changed this rule to “${inWords(present) || "anything"}”. Cancel, and open it again.`,
       );
@@ -150,7 +158,12 @@ async function save(table, column, seen, rule) {
         headers: { "If-Match": description.settings_tag },
         expects: "copies",
       });
+      // The tag covers the rules, but not the names of columns that have none.
       await table.refresh();
+      if (table.description && lostName(table.description, named) !== undefined)
+        throw new Error(
+          "The columns were changed while the rule was being saved. Cancel, and see which of them has it.",
+        );
       return;
     } catch (error) {
       if (!hasCode(error, "settings_changed")) throw error;

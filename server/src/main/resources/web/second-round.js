@@ -5,6 +5,7 @@ import { changesTable, differs, tally } from "./changes.js";
 import { actions, button, notice, paragraph, remark } from "./dom.js";
 import { listFates } from "./edits-report.js";
 import { cellOf, cellsOf, count, number } from "./format.js";
+import { lostName } from "./names.js";
 import { app } from "./store.js";
 
 const PAGE_ITEMS = 1000;
@@ -21,18 +22,10 @@ const MAX_SHOWN = 20;
  */
 async function earlierRounds(table, base, cancelled) {
   const versions = [];
-  /** @type {string | null} */
-  let cursor = null;
-  do {
-    cancelled.throwIfAborted();
-    const { commits, next_cursor: next } = await table.history(cursor, PAGE_ITEMS);
-    const later = commits.filter(({ version }) => version > base);
-    for (const { version, kind, upload, token } of later) {
-      if (kind === "edit" && upload && token === app.grant?.token && (await table.resultOf(upload))?.base === base)
-        versions.push(version);
-    }
-    cursor = later.length === commits.length ? next : null;
-  } while (cursor);
+  for (const { version, kind, upload, token } of await table.commitsAfter(base, cancelled)) {
+    if (kind === "edit" && upload && token === app.grant?.token && (await table.resultOf(upload))?.base === base)
+      versions.push(version);
+  }
   return versions;
 }
 
@@ -72,18 +65,17 @@ async function allRowsAt(table, version, wanted, cancelled) {
 }
 
 /**
- * Whether rows of other versions can be compared with the table's by name. A renamed column keeps its place, so a swap shows in the order.
- * @param {(Row | null | undefined)[]} rows
- * @param {Preview} preview
+ * Whether rows of an earlier version can be compared with the table's by name.
+ * @param {Description} description
+ * @param {number} version
+ * @param {(Row | null)[]} rows
  */
-function havePresentNames(rows, { columns }) {
-  // An object lists names such as 2024 first.
-  const present = Object.keys(Object.fromEntries(columns.map((name) => [name, ""])));
-  return rows.every((row) => {
-    const own = Object.keys(row ?? {});
-    const shared = present.filter((name) => row && Object.hasOwn(row, name));
-    return own.every((name, at) => name === shared[at]);
-  });
+function havePresentNames(description, version, rows) {
+  // Across a drop only the order shows a swap. An object lists names such as 2024 first.
+  const present = Object.keys(Object.fromEntries(description.columns.map((name) => [name, ""])));
+  const columns = Object.keys(rows.find(Boolean) ?? {});
+  const shared = present.filter((name) => columns.includes(name));
+  return lostName(description, { version, columns }) === undefined && columns.every((name, at) => name === shared[at]);
 }
 
 /**
@@ -97,7 +89,7 @@ export async function againstTable(table, preview, cancelled) {
   if (preview.version <= preview.base) return preview;
   const inFile = await changedByBoth(table, preview, cancelled);
   const sent = inFile.map(({ after }) => after);
-  if (!havePresentNames(sent, preview)) return preview;
+  if (!havePresentNames(await table.described(preview.version), preview.base, sent)) return preview;
   const present = await allRowsAt(table, preview.version, inFile, cancelled);
   const inTable = inFile
     .map((change, at) => {
@@ -187,6 +179,7 @@ export async function changedBack(table, preview, cancelled) {
   const rounds = await earlierRounds(table, base, cancelled);
   if (rounds.length === 0) return null;
   const rows = await savedRows(table, rounds, preview, cancelled);
+  const description = await table.described(version);
   const changes = [];
   for (let start = 0; start < rows.length; start += KEYS_PER_LOOKUP) {
     cancelled.throwIfAborted();
@@ -196,7 +189,10 @@ export async function changedBack(table, preview, cancelled) {
     const spans = await Promise.all(
       rounds.map((at) => Promise.all([at - 1, at].map((end) => table.rowsAt(end, keys)))),
     );
-    if (!havePresentNames([...exported, ...spans.flat(2)], preview)) return null;
+    const fit = (/** @type {number} */ at, /** @type {(Row | null)[]} */ those) =>
+      havePresentNames(description, at, those);
+    const spansFit = spans.every(([was, became], at) => fit(rounds[at] - 1, was) && fit(rounds[at], became));
+    if (!fit(base, exported) || !spansFit) return null;
     for (const [at, row] of some.entries()) {
       const found = spans.flatMap(([was, became]) => takenBack(row, exported[at], was[at], became[at]) ?? []);
       if (found.length > 0) changes.push(found.reduce(together));
@@ -226,11 +222,10 @@ export async function changeBack(table, { version, changes }) {
   for (let start = 0; start < changes.length; start += PAGE_ITEMS) {
     const edits = changes.slice(start, start + PAGE_ITEMS).map((change) => ({
       key: change.key,
-      unchanged_since: version,
       op: !change.after ? "delete" : change.before ? "patch" : "put",
       row: change.after ? (change.before ? changedCells(change) : change.after) : undefined,
     }));
-    await table.commit("POST", "/edits", { body: { edits } });
+    await table.edit(edits, version);
   }
   return true;
 }

@@ -191,10 +191,8 @@ async function send(table, changes) {
   const body = Object.fromEntries(changes.map(({ name, own }) => [name, asStored(name, own)]));
   const known = Object.fromEntries(changes.map(({ name, seen }) => [name, asStored(name, seen)]));
   for (let isSaved = changes.length === 0; ; ) {
-    await table.refresh();
-    if (isSaved) return true;
-    if (table.failure || !table.description) throw table.failure ?? new Error("The table has been dropped.");
-    const { settings, settings_tag: tag } = table.description;
+    if (isSaved) return table.refresh().then(() => true);
+    const { settings, settings_tag: tag } = await table.described();
     const contested = changes
       .map(({ name }) => name)
       .filter((name) => ![body[name], known[name]].includes(settings[name]));
@@ -229,7 +227,7 @@ function prefersOwn(table, names, theirs, own) {
 async function purge(table) {
   const action = () => table.commit("POST", "/purge", { signal: new AbortController().signal });
   const effect =
-    "No earlier version can be exported or restored again, and deleted rows are gone for good. Backups keep theirs.";
+    "No earlier version can be exported or restored again, and deleted rows are gone for good. A file that is in review is rejected. Backups keep theirs.";
   if (await confirmByName({ title: `Purge ${table.name}?`, table, accept: "Purge it", action }, table.name, effect)) {
     toast("Purged. The bytes leave every node within an hour.");
     await table.refresh();

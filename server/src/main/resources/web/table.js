@@ -6,6 +6,7 @@ import { tenantIds } from "./tenant-ids.js";
 import { inTurn } from "./timing.js";
 
 const MAX_SIGHTINGS = 600;
+const COMMITS_PER_READ = 1000;
 
 /**
  * The page's address for a tenant, a table or a table's tab.
@@ -92,6 +93,17 @@ export class Table extends State {
     });
   }
 
+  /**
+   * The description, or else why there is none.
+   * @param {number} [version] it isn't read again if it is of this one or a later one
+   */
+  async described(version = Infinity) {
+    if (this.description && this.description.version >= version) return this.description;
+    await this.refresh();
+    if (this.failure || !this.description) throw this.failure ?? new Error("The table has been dropped.");
+    return this.description;
+  }
+
   /** @param {number} version */
   saw(version) {
     if (version <= this.version) return;
@@ -122,6 +134,17 @@ export class Table extends State {
   }
 
   /**
+   * The only way by which the page writes rows. An ETag would miss a swap of two names whose cells are alike.
+   * @param {(import("./undo.js").Edit & {key: string})[]} edits
+   * @param {number} since they are refused if their rows, the file or the columns have changed after this version
+   */
+  edit(edits, since) {
+    return this.commit("POST", "/edits", {
+      body: { edits: edits.map((edit) => ({ ...edit, unchanged_since: since })) },
+    });
+  }
+
+  /**
    * @param {string[]} keys
    * @returns {Promise<{version: number, rows: (Row | null)[]}>}
    */
@@ -146,6 +169,25 @@ export class Table extends State {
    */
   history(cursor, limit) {
     return read(`${this.path}/history`, { query: { cursor, limit } });
+  }
+
+  /**
+   * Newest first.
+   * @param {number} version
+   * @param {AbortSignal} [cancelled]
+   */
+  async commitsAfter(version, cancelled) {
+    const all = [];
+    /** @type {string | null} */
+    let cursor = null;
+    do {
+      cancelled?.throwIfAborted();
+      const { commits, next_cursor: next } = await this.history(cursor, COMMITS_PER_READ);
+      const later = commits.filter((commit) => commit.version > version);
+      all.push(...later);
+      cursor = later.length === commits.length ? next : null;
+    } while (cursor);
+    return all;
   }
 
   /**

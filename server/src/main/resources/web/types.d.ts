@@ -53,12 +53,27 @@ interface Description {
   kept_versions: number[];
   undoable: { upload: string; version: number; time: string; created: boolean } | null;
   replaced_at: number;
+  /** A node of release 0.4.0 gives neither of these. */
+  restored_at?: number;
+  columns_named_at?: number[];
   last_replace: string | null;
   shards: number;
   copies: { node: string; version: number | null; shards: number[] }[];
   settings: Settings;
   settings_tag: string;
   rules: Record<string, Rule>;
+}
+
+/** Names of columns, and the version whose columns they mean. */
+interface Named {
+  version: number;
+  columns: string[];
+}
+
+/** A row as its user saw it, and the version that it was of. */
+interface Seen {
+  version: number;
+  row: Row;
 }
 
 interface Rule {

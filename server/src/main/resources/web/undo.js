@@ -1,11 +1,12 @@
 // Takes an edit back as if it had not been made. Where no write can do that exactly, it refuses, and offers a new edit instead.
 
-import { hasCode } from "./api.js";
+import { isOvertaken, persist } from "./api.js";
 import { confirm } from "./dialogs.js";
 import { paragraph } from "./dom.js";
 import { cellOf, cellsOf } from "./format.js";
 import { marksOf } from "./held-edits.js";
 import { isOwnRow } from "./keys.js";
+import { requireNames } from "./names.js";
 
 /** A builder knows the edits, and a save waits no longer than this for one. */
 const PATIENCE_MILLIS = 10_000;
@@ -70,7 +71,7 @@ export async function heldOf(table, key) {
 export async function undoPatch(table, key, column, value, saved) {
   const { before } = saved;
   const wasHeld = Boolean(before?.columns.includes(column));
-  return undo(table, key, saved, { wasHeld, endedEdits: wasHeld }, (row, mark, isLatest) => {
+  return undo(table, key, saved, { wasHeld, endedEdits: wasHeld, columns: [column] }, (row, mark, isLatest) => {
     if (!before || !row || cellOf(row, column) !== value) return null;
     const others = mark.columns.filter((name) => name !== column);
     // Saved anew, they would forget what files have shown of them.
@@ -96,11 +97,17 @@ export async function undoPatch(table, key, column, value, saved) {
 export function undoDeletion(table, key, deleted) {
   const { before, row } = deleted;
   const wasHeld = Boolean(before?.put) && before?.columns.length === Object.keys(row).length - keyCells(table);
-  return undo(table, key, deleted, { wasHeld, endedEdits: Boolean(before?.version) }, (present) => {
-    if (!before || present) return null;
-    if (!before.put) return [...clearBut(row, before.columns), ...(before.due ? [expire(before.due)] : [])];
-    return before.due ? [{ op: "put", row, expires_in: secondsUntil(before.due), undelete: true }] : null;
-  });
+  return undo(
+    table,
+    key,
+    deleted,
+    { wasHeld, endedEdits: Boolean(before?.version), columns: Object.keys(row) },
+    (present) => {
+      if (!before || present) return null;
+      if (!before.put) return [...clearBut(row, before.columns), ...(before.due ? [expire(before.due)] : [])];
+      return before.due ? [{ op: "put", row, expires_in: secondsUntil(before.due), undelete: true }] : null;
+    },
+  );
 }
 
 /**
@@ -113,7 +120,7 @@ export function undoDeletion(table, key, deleted) {
 export function undoAddingBack(table, key, saved) {
   const { before } = saved;
   const wasHeld = Boolean(before?.version);
-  return undo(table, key, saved, { wasHeld, endedEdits: wasHeld }, () => {
+  return undo(table, key, saved, { wasHeld, endedEdits: wasHeld, columns: [] }, () => {
     if (!before?.version) return before && [{ op: "clear" }];
     return [{ op: "delete", expires_in: before.due ? secondsUntil(before.due) : "never" }];
   });
@@ -155,29 +162,30 @@ export async function undoneDeletionText(table, key, version) {
  * @param {Table} table
  * @param {string} key
  * @param {Saved} saved
- * @param {{wasHeld: boolean, endedEdits: boolean}} reach whether edits held all that this one wrote, and any of it
+ * @param {{wasHeld: boolean, endedEdits: boolean, columns: string[]}} reach whether edits held all that this one wrote, and any of it,
+ *   and the columns that its steps name as they were then
  * @param {(row: Row | null, mark: EditMark, isLatest: boolean) => Edit[] | null} stepsBack null if there are none
  * @returns {Promise<number | boolean>}
  */
-async function undo(table, key, { version, before }, { wasHeld, endedEdits }, stepsBack) {
-  await table.refresh();
-  const { description, version: since } = table;
+async function undo(table, key, { version, before }, { wasHeld, endedEdits, columns }, stepsBack) {
+  const description = await persist(() => table.described());
+  requireNames(description, { version, columns });
+  const since = description.version;
   const [marks, { rows }] = await Promise.all([marksSoon(table, key), table.lookUp([key])]);
   const mark = marks?.get(key);
-  const row = description && rows[0] && isOwnRow(description, key, rows[0]) ? rows[0] : null;
-  const steps = description && mark?.version === version ? stepsBack(row, mark, since === version) : null;
-  const missesFile = (description?.replaced_at ?? 0) > version;
+  const row = rows[0] && isOwnRow(description, key, rows[0]) ? rows[0] : null;
+  const steps = mark?.version === version ? stepsBack(row, mark, since === version) : null;
+  const missesFile = description.replaced_at > version;
   const forgotten = endedEdits
     ? [before?.clash && ENDS_CLASH, before?.agrees && ENDS_AGREEMENT, missesFile && MISSES_FILE]
     : [];
   if (steps) {
     if (!(await acceptsAll(table, forgotten))) return false;
-    const edits = steps.map((step, at) => ({ ...step, key, ...(at === 0 && { unchanged_since: since }) }));
+    const edits = steps.map((step) => ({ ...step, key }));
     try {
-      return await table.commit("POST", "/edits", { body: { edits } });
+      return await table.edit(edits, since);
     } catch (error) {
-      if (!["row_changed", "version_expired", "conflict", "row_not_found"].some((code) => hasCode(error, code)))
-        throw error;
+      if (!isOvertaken(error)) throw error;
     }
   }
   return acceptsAll(table, [!wasHeld && STAYS_HELD, Boolean(before?.due) && NO_DEADLINE, ...forgotten]);

@@ -4,6 +4,7 @@ import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.Columns;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,6 +84,15 @@ public record ColumnHistory(List<Step> steps, long forgottenThrough, List<Restin
     /** The last version that changed the columns of a table that existed, or 0. */
     public long changedAt() {
         return steps.isEmpty() ? 0 : steps.getLast().version;
+    }
+
+    /** For each of the table's columns, a version from which it has had its present name. */
+    public List<Long> namedAt(Columns present) {
+        Map<Long, Long> versions = new HashMap<>();
+        steps.forEach(step -> step.changes.forEach(change -> versions.put(change.id, step.version)));
+        return present.ids().stream()
+                .map(id -> versions.getOrDefault(id, forgottenThrough))
+                .toList();
     }
 
     /** Whether it has every step after a version. What it says of any other version may be wrong. */

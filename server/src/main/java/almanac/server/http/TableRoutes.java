@@ -109,6 +109,8 @@ final class TableRoutes {
                                     "created",
                                     tenure.created()));
             reply.put("replaced_at", found.table().base().replacedAt());
+            reply.put("restored_at", found.table().lineage().restoredAt());
+            reply.put("columns_named_at", found.table().lineage().columns().namedAt(found.table().columns()));
             long uploaded = found.table().base().uploadedMillis();
             reply.put("last_upload", Reply.time(uploaded));
             reply.put(
