@@ -170,6 +170,13 @@ export function returnedExports() {
     });
   }
 
+  it("takes no change of columns for another file", async () => {
+    await openTable();
+    await cluster.call("POST", `${table}/columns`, { add: ["owner"] });
+    await dropFile(`${name}.v1.csv`, HOSTS);
+    await see("The columns have been changed since, as version 2.");
+  });
+
   it("offers no Cancel while it changes rows back, which nothing can stop", async () => {
     await openTable();
     await dropChanged(HOSTS.replace("gold", "typo"));

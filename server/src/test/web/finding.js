@@ -116,6 +116,35 @@ export function finding() {
     assert.match(await line.innerText(), /1 row written: web-2.*admin/s);
   });
 
+  it("has the buttons of a column in sight however long its name, and the admin's pages on a phone", async (test) => {
+    const long = "tier_".repeat(20);
+    await openTable(HOSTS.replace("tier", long), cluster.adminToken);
+    const size = page.viewportSize();
+    test.after(() => size && page.setViewportSize(size));
+    await tab("Settings");
+    await button(`Remove ${long}`).waitFor();
+    for (const width of [1280, 375]) {
+      await page.setViewportSize({ width, height: 700 });
+      assert.equal(await page.locator(".sheet").evaluate((sheet) => sheet.scrollWidth - sheet.clientWidth), 0);
+    }
+    await tab("Cluster");
+    await page.getByRole("link", { name: "All tokens" }).waitFor();
+    await tab("Usage");
+  });
+
+  it("labels a row's history as it does the commits", async () => {
+    await openTable();
+    await cluster.call("POST", `${table}/columns`, { remove: ["team"] });
+    const { upload } = await cluster.call("POST", `${table}/merge`, "host,tier\nweb-1,tin\n");
+    await cluster.call("POST", `${table}/uploads/${upload}/undo`);
+    await see("version 4");
+    await tab("History");
+    await page.getByLabel("Key of a row").fill("web-1");
+    await press("Enter");
+    await see("The history has nothing earlier.");
+    assert.match(await page.getByRole("dialog").innerText(), /4\s+undo.*3\s+merge.*2\s+columns\s+removed team/s);
+  });
+
   it("shows one row's changes with their authors, also where the history has been purged", async () => {
     await openTable();
     await colleagueSets("web-1", { tier: "lead" });

@@ -14,6 +14,7 @@ import {
   press,
   see,
   storedRows,
+  TENANT,
   tab,
   table,
   visit,
@@ -45,6 +46,8 @@ export function reviews() {
 
     await button("Approve").click();
     await button("Make it live").click();
+    await page.getByRole("dialog").getByText("1 kept on top").waitFor();
+    await button("Close").click();
     await review().waitFor({ state: "detached" });
     assert.deepEqual(await storedRows(), ["web-1,core,tin", "web-2,core,trial", "web-4,search,gold"]);
   });
@@ -78,8 +81,55 @@ export function reviews() {
     await button("Upload anyway").click();
     await button("Approve").click();
     await button("Make it live").click();
-    await review().waitFor({ state: "detached" });
+    await see("Uploaded 3 rows");
     assert.deepEqual(await storedRows(), ["web-1,core,tin", "web-2,core,late", "web-4,search,gold"]);
+  });
+
+  it("names the column that a file removes, in its review and in the history", async () => {
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    await cluster.call("POST", `${table}/replace?review=true&allow_schema_change=true`, HOSTS.replace(/,\w+$/gm, ""));
+    await visit(`#/tenants/acme/${name}/upload`, writeToken);
+    await review().getByText("This file removes the column tier.").waitFor();
+    await button("Approve").click();
+    await button("Make it live").click();
+    await review().waitFor({ state: "detached" });
+    await tab("History");
+    await button("Inspect version 2").click();
+    await see("This file removes the column tier.");
+  });
+
+  it("follows a colleague who sends a file, renames a column and approves the file", async () => {
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    await visit(`#/tenants/acme/${name}/upload`, writeToken);
+    await see("Choose a file");
+    const { upload } = await cluster.call("POST", `${table}/replace?review=true`, NEXT);
+    await review().getByText(upload).waitFor();
+    await review().getByRole("columnheader", { name: "tier" }).waitFor();
+    await cluster.call("POST", `${table}/columns`, { rename: { tier: "class" } });
+    await review().getByRole("columnheader", { name: "class" }).waitFor();
+    assert.equal(await review().getByText("tier").count(), 0);
+    await cluster.call("POST", `${table}/uploads/${upload}/approve`);
+    await review().waitFor({ state: "detached" });
+  });
+
+  it("offers an edit token no way past a limit on changes but the review", async () => {
+    await openTable(HOSTS, (await cluster.call("POST", `${TENANT}/tokens`, { access: "edit" })).token);
+    await cluster.call("PATCH", table, { max_changed_percent: 50 });
+    await dropWholeFile("hosts.csv", NEXT);
+    await see("The upload stopped");
+    assert.equal(await button("The change is meant").count(), 0);
+    await button("Send for review").click();
+    await see("It takes a token with write access to approve it.");
+    assert.equal(await button("Approve").count(), 0);
+  });
+
+  it("counts no review as a running upload", async () => {
+    await cluster.call("POST", `${table}/replace?review=true`, NEXT);
+    await visit("#/cluster", cluster.adminToken);
+    await page.getByRole("row", { name: new RegExp(`${name} in_review`) }).waitFor();
+    const shown = await page.getByRole("row", { name: /acme\/\w+ (open|building|staging) / }).count();
+    const tile = await page.locator(".tiles > *", { hasText: "uploads running" }).innerText();
+    assert.equal(Number.parseInt(tile, 10), shown);
   });
 
   it("says why an approval came too late", async () => {
@@ -90,8 +140,8 @@ export function reviews() {
       .getByRole("row", { name: /added.*web-4/ })
       .nth(1)
       .waitFor();
-    await cluster.call("POST", `${table}/replace`, HOSTS);
     await button("Approve").click();
+    await cluster.call("POST", `${table}/replace`, HOSTS);
     await button("Make it live").click();
     await see("The table was replaced");
     await button("Cancel").click();

@@ -98,6 +98,15 @@ export function swaps() {
     await assertRefused();
   });
 
+  it("saves no cell after a swap that a purge has taken out of the history", async () => {
+    await openTable(CONTACTS);
+    await typeIntoEmptyPhone();
+    await swap();
+    await cluster.call("POST", `${table}/purge`);
+    await press("Enter");
+    await assertRefused();
+  });
+
   it("blames no colleague for a swap, and has no “Save mine” outlast one", async () => {
     await openTable(CONTACTS);
     await typeInto("333", "mine");

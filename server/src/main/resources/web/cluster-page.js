@@ -22,9 +22,21 @@ export async function clusterPage(left) {
   poll(refresh, REFRESH_MILLIS, left);
   return {
     draw: () =>
-      element("div", "stack", heading("Cluster"), errorNote(status.failure), status.value && sections(status.value)),
+      element(
+        "div",
+        "stack",
+        heading("Cluster", links()),
+        errorNote(status.failure),
+        status.value && sections(status.value),
+      ),
   };
 }
+
+/** A phone's bar has no room for these. */
+const links = () => [
+  element("a", { href: "#/tokens", class: "button narrow-only" }, "All tokens"),
+  element("a", { href: "#/usage", class: "button narrow-only" }, "Usage"),
+];
 
 /** @param {ClusterStatus} status */
 function sections({ verdict, reasons, level, nodes, uploads, repair_backlog: backlog }) {
@@ -47,7 +59,7 @@ function sections({ verdict, reasons, level, nodes, uploads, repair_backlog: bac
       tile(`${ready} of ${nodes.length}`, "nodes ready", ready < nodes.length ? "bad" : "good"),
       level !== undefined && levelTile(level, nodes),
       tile(duration(lagMillis), "worst lag", lagMillis >= STALE_MILLIS ? "bad" : ""),
-      tile(number(uploads.length), "uploads running"),
+      tile(number(uploads.filter(({ state }) => state !== "in_review").length), "uploads running"),
       tile(number(backlog), "objects to repair", backlog > 0 ? "warn" : ""),
     ),
     reasons.length > 0 && element("ul", {}, ...reasons.map((reason) => element("li", {}, reason))),

@@ -8,13 +8,30 @@ import { editsReport } from "./edits-report.js";
 import { count } from "./format.js";
 import { rowsByKey } from "./keys.js";
 import { Latest } from "./latest.js";
-import { changesText, fileChangesNote } from "./upload-report.js";
+import { changesText, columnsNote, fileChangesNote } from "./upload-report.js";
 
 /** As many as one lookup in the history takes. */
 const MAX_SHOWN = 100;
 const MAX_COMPARED = 10_000;
 
 /** @typedef {import("./table.js").Table} Table */
+
+/** @type {Record<Commit["action"], Parameters<typeof badge>>} */
+const ACTIONS = {
+  create: ["created", "good"],
+  edit: ["edit", "plain"],
+  expiry: ["expired", "plain"],
+  columns: ["columns", "info"],
+  replace: ["upload", "info"],
+  as_edits: ["upload as edits", "info"],
+  merge: ["merge", "info"],
+  restore: ["restore", "warn"],
+  undo: ["undo", "warn"],
+  recover: ["recover", "warn"],
+  drop: ["dropped", "bad"],
+};
+
+export const actionBadge = (/** @type {Commit} */ { action }) => badge(...ACTIONS[action]);
 
 /**
  * @param {Table} table
@@ -69,10 +86,11 @@ async function fileReport(table, commit) {
   const counts = fileChangesNote(commit);
   const edits = result && editsReport(table, result);
   if (!found) return () => [counts, remark("The rows from before it have expired."), edits?.()];
-  const { changes, compared, whole } = found;
+  const { changes, compared, whole, old, now } = found;
   const scope = whole ? "The table" : `The first ${count(compared, "row")}`;
   return () => [
     counts,
+    columnsNote(old.columns, now.columns),
     remark(`${scope} against the version before: ${whole ? changesText(tally(changes)) : "a sample of what differs"}.`),
     changes.length > 0 && changesTable(changes.slice(0, MAX_SHOWN)),
     changes.length === 0 && !whole && remark("None of those differ. Export both versions to compare the rest."),
@@ -99,23 +117,23 @@ async function compare(table, version) {
     ...come.map(({ key, own, other }) => ({ key, before: other, after: own })),
     ...gone.map(({ key, own, other }) => ({ key, before: own, after: other })),
   ].filter(({ before, after }) => differs(before, after));
-  return { changes, compared, whole: old.whole && now.whole };
+  return { changes, compared, whole: old.whole && now.whole, old, now };
 }
 
 /**
- * @typedef {{version: number, rows: Map<string, Row>, whole: boolean}} Listed
+ * @typedef {Named & {rows: Map<string, Row>, whole: boolean}} Listed
  *
  * @param {Table} table
  * @param {number} version
  * @returns {Promise<Listed>}
  */
 async function firstRows(table, version) {
-  const none = { version, rows: new Map(), whole: true };
+  const none = { version, columns: [], rows: new Map(), whole: true };
   if (version === 0) return none;
   try {
     /** @type {RowPage} */
     const page = await read(`${table.path}/rows`, { query: { version, limit: MAX_COMPARED } });
-    return { version, rows: rowsByKey(page, page.rows), whole: !page.next_cursor };
+    return { version, columns: page.columns, rows: rowsByKey(page, page.rows), whole: !page.next_cursor };
   } catch (error) {
     if (hasCode(error, "table_not_found")) return none;
     throw error;

@@ -9,6 +9,13 @@ import { state } from "./store.js";
 
 const LISTED_VERSIONS = 200;
 
+/** @type {Record<string, string | undefined>} by the kind of a commit */
+const CHANGES = {
+  replace: "Another file has been uploaded",
+  columns: "The columns have been changed",
+  restore: "The table has gone back to an earlier file",
+};
+
 /**
  * @param {import("./table.js").Table} table
  * @param {number | undefined} named the version in the file's name. Without one, the user chooses
@@ -21,7 +28,9 @@ export function exportQuestion(table, named, answers) {
   const here = exportedHere(table);
   /** @type {Latest<{commits: Commit[]}>} */
   const history = new Latest();
-  if (!known) history.load(() => table.history(null, LISTED_VERSIONS));
+  if (known !== table.version) history.load(() => table.history(null, LISTED_VERSIONS));
+  const since = (/** @type {number} */ version) =>
+    CHANGES[history.value?.commits.find((commit) => commit.version === version)?.kind ?? ""] ?? "The table has changed";
 
   const versionField = () => {
     const times = new Map(history.value?.commits.map((commit) => [commit.version, `, from ${time(commit.time)}`]));
@@ -45,7 +54,7 @@ export function exportQuestion(table, named, answers) {
       `Was this file made from ${known ? `this table's export of version ${known}` : "an export of this table"}?`,
       (known ? [known] : here).some((version) => version < replacedAt) &&
         paragraph(
-          `Another file has been uploaded since, as version ${replacedAt}. Replacing the table with an export would take back what that changed.`,
+          `${since(replacedAt)} since, as version ${replacedAt}. Replacing the table with an export would take back what that changed.`,
         ),
       paragraph(
         "If it was, only what you changed in it is saved, and what others have changed since stays. ",

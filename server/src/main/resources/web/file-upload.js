@@ -269,6 +269,7 @@ export class FileUpload extends State {
       ),
     }));
     if (!found) return;
+    const { columns = [] } = table.description ?? {};
     const { preview, back, takenBack, clashes } = found;
     // The user agrees to overwrite the edits that the preview counted, and none made after it.
     const agreed = options.overwrite_edits ? { ...options, base: preview.base, on_conflict: "rebase" } : options;
@@ -305,6 +306,7 @@ export class FileUpload extends State {
         ),
       !options.as_edits && report.expiryWarning(table),
       report.readingNotes(preview),
+      !preview.mode && report.columnsNote(columns, preview.columns),
       report.laterChangesNote(preview),
       report.clashNote(
         preview,
@@ -357,7 +359,9 @@ export class FileUpload extends State {
       this.stage = preview;
       if (isStale()) {
         const danger = isReplaced();
-        const what = danger ? "Someone has replaced or dropped the table" : "Rows have been edited";
+        const what = danger
+          ? "Someone has replaced or dropped the table, merged a file or changed the columns"
+          : "Rows have been edited";
         seen = table.version;
         this.isBusy = true;
         isDue = await confirm({ title: "The preview is out of date", table, accept: "Upload anyway", danger }, () =>

@@ -3,8 +3,8 @@
 import { hasCode, read } from "./api.js";
 import { columnChangeText, undoColumnChange } from "./column-changes.js";
 import { undoEffects } from "./column-undo.js";
-import { inspect } from "./commit-report.js";
-import { actions, badge, button, element, emptyState, pager, plainTable, tableRow, whenLoaded } from "./dom.js";
+import { actionBadge, inspect } from "./commit-report.js";
+import { actions, button, element, emptyState, pager, plainTable, tableRow, whenLoaded } from "./dom.js";
 import { offerExport } from "./export.js";
 import { authorOf, brief, count, time } from "./format.js";
 import { form, input } from "./forms.js";
@@ -30,21 +30,6 @@ const MAX_KEY_CHARACTERS = 40;
  * @property {number} newest the first page's first version
  * @property {number} lastWhole the last change of all rows, or 0 if it is on a later page. It may be a merge or a repeat
  */
-
-/** @type {Record<Commit["action"], Parameters<typeof badge>>} */
-const ACTIONS = {
-  create: ["created", "good"],
-  edit: ["edit", "plain"],
-  expiry: ["expired", "plain"],
-  columns: ["columns", "info"],
-  replace: ["upload", "info"],
-  as_edits: ["upload as edits", "info"],
-  merge: ["merge", "info"],
-  restore: ["restore", "warn"],
-  undo: ["undo", "warn"],
-  recover: ["recover", "warn"],
-  drop: ["dropped", "bad"],
-};
 
 /**
  * New commits are offered, not shown, since a list that moved under the pointer could restore the wrong version.
@@ -74,7 +59,7 @@ export function historyTab(table) {
     return tableRow(
       version,
       element("strong", {}, `${version}`),
-      badge(...ACTIONS[commit.action]),
+      actionBadge(commit),
       commit.summary,
       time(commit.time),
       element("span", { title: commit.token }, commit.by),

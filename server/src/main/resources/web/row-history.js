@@ -1,6 +1,8 @@
 // One row's changes, newest first, with who made each.
 
 import { hasCode, read } from "./api.js";
+import { columnChangeText } from "./column-changes.js";
+import { actionBadge } from "./commit-report.js";
 import { inform } from "./dialogs.js";
 import { actions, aside, badge, button, element, plainTable, remark, tableRow, whenLoaded } from "./dom.js";
 import { authorOf, brief, time } from "./format.js";
@@ -12,7 +14,7 @@ const CHANGES_PER_STRETCH = 100;
 
 /**
  * @typedef {import("./table.js").Table} Table
- * @typedef {Authored & {version: number, op: string, key: string | null, row: Row | null, time: string}} Change
+ * @typedef {Authored & {version: number, op: string, key: string | null, row: Row | null, time: string, commit?: Commit}} Change
  * @typedef {{changes: Change[], after: number, isWhole: boolean}} Found what came after that version
  */
 
@@ -22,12 +24,6 @@ const WORDS = {
   patch: "saved",
   delete: "deleted",
   clear: "edits cleared",
-  replace: "upload",
-  restore: "restore",
-  create: "created",
-  columns: "columns added",
-  drop: "dropped",
-  recover: "recover",
 };
 
 /**
@@ -43,8 +39,10 @@ export function showRowHistory(table, key) {
     tableRow(
       index,
       `${change.version}`,
-      badge(WORDS[change.op] ?? change.op, change.key === null ? "info" : "plain"),
-      change.key === null ? aside("may have changed it") : element("span", "wrapped", cellsOf(change.row)),
+      change.commit ? actionBadge(change.commit) : badge(WORDS[change.op] ?? change.op, "plain"),
+      change.key === null
+        ? aside((change.commit && brief(columnChangeText(change.commit))) || "may have changed it")
+        : element("span", "wrapped", cellsOf(change.row)),
       time(change.time),
       authorOf(change),
     );
@@ -84,6 +82,10 @@ async function furtherBack(table, key, soFar) {
       width = Math.floor((after - start) / 2);
     }
   }
+  // A change of all rows has only its kind, so a merge would pass for an upload, and an undo for a restore.
+  const unnamed = changes.filter((change) => change.key === null && !change.commit);
+  const commits = unnamed.length > 0 ? await table.commitsAfter(unnamed[unnamed.length - 1].version - 1) : [];
+  for (const change of unnamed) change.commit = commits.find(({ version }) => version === change.version);
   return { changes, after, isWhole: after === 0 || width === 0 };
 }
 

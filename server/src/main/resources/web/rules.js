@@ -72,7 +72,7 @@ export function rulesCard(table, description) {
     );
   return element(
     "div",
-    "card stack",
+    "card stack rules",
     paragraph("A file or an edit that breaks a rule is refused. Rows that are there already aren't checked."),
     plainTable(["Column", "Rule", ""], description.columns.map(line)),
     actions(button("Add a column", () => addColumn(table))),

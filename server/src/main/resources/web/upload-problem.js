@@ -5,6 +5,7 @@ import { changesTable } from "./changes.js";
 import { actions, badge, button, element, errorNote, notice, paragraph, remark } from "./dom.js";
 import { lineOf } from "./files.js";
 import { brief, count, number } from "./format.js";
+import { mayWrite } from "./session.js";
 import { FIELDS, forExistingTable, messageOf, REMEDIES, withoutQuotes } from "./words.js";
 
 /** Options whose value only the user knows. */
@@ -14,6 +15,8 @@ const QUESTIONS = [
   ["range_end", "Name the column of last addresses"],
   ["range_prefix", "Name the column of lengths"],
 ];
+/** Options that a token with edit access may not pass once the table has asked for them. */
+const FOR_WRITERS = ["allow_large_change", "allow_schema_change", "allow_empty"];
 const SEPARATORS = { comma: ",", semicolon: ";", tab: "\t", bar: "|" };
 
 /**
@@ -97,7 +100,8 @@ export async function uploadProblem(error, tableExists, file, options, retryWith
   const { code, line } = error instanceof ApiError ? error.problem : { code: "", line: undefined };
   const message = error instanceof ApiError ? withoutQuotes(error.message) : "";
   const remedies = [...spelledRemedies(message), ...REMEDIES, ...(await separatorRemedies(file, options))].filter(
-    ([option, value]) => message.includes(`${option}=`) && options[option] !== value,
+    ([option, value]) =>
+      message.includes(`${option}=`) && options[option] !== value && (mayWrite() || !FOR_WRITERS.includes(option)),
   );
   // Without its base, the file's cells would go under today's names.
   const isAmbiguous = error instanceof ApiError && error.problem.ambiguous_columns;

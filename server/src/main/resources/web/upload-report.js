@@ -82,6 +82,23 @@ export function readingNotes(result) {
   return [shapeNote(result), skippedNote(result)];
 }
 
+/**
+ * The cells of a removed column would look as if they were only emptied.
+ * @param {string[]} before the table's columns, or none if there is no table
+ * @param {string[]} after
+ */
+export function columnsNote(before, after) {
+  const named = (/** @type {string[]} */ these, /** @type {string[]} */ others) => {
+    const names = these.filter((name) => !others.includes(name));
+    return names.length > 0 && `the ${names.length === 1 ? "column" : "columns"} ${brief(names.join(", "))}`;
+  };
+  const [gone, come] = [named(before, after), named(after, before)];
+  if (before.length === 0 || !(gone || come)) return null;
+  const text =
+    gone && come ? `removes or renames ${gone}, and brings ${come}` : gone ? `removes ${gone}` : `adds ${come}`;
+  return element("p", "note warn", `This file ${text}.`);
+}
+
 /** @param {UploadResult} result */
 function skippedNote({ skipped_lines: skipped }) {
   if (!skipped?.count) return null;

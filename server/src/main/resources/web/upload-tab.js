@@ -6,7 +6,10 @@ import { bytes } from "./format.js";
 import { createRef } from "./preact.js";
 import { Reviews } from "./review.js";
 import { State } from "./store.js";
+import { poll } from "./timing.js";
 import { toastError, toastFrom } from "./toasts.js";
+
+const REVIEWS_MILLIS = 2000;
 
 export class UploadTab extends State {
   /** @type {FileUpload | null} */
@@ -27,6 +30,7 @@ export class UploadTab extends State {
   shownUntil(left) {
     this.#left = left;
     this.#reviews.reload();
+    poll(this.#reviews.reload, REVIEWS_MILLIS, left);
     return this;
   }
 

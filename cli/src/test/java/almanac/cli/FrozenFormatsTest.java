@@ -56,6 +56,8 @@ class FrozenFormatsTest {
             "oldest_version",
             "oldest_version_after_upload",
             "replaced_at",
+            "restored_at",
+            "columns_named_at",
             "last_read",
             "last_upload_age_seconds");
     private static final FileTime LONG_AGO = FileTime.fromMillis(1_000_000);
