@@ -156,6 +156,22 @@ export async function holdBack(url, method) {
   return release;
 }
 
+/**
+ * Runs a step just before the page's next such write reaches the cluster.
+ * @param {RegExp} url
+ * @param {() => Promise<unknown>} step
+ */
+export async function justBefore(url, step) {
+  let isDue = true;
+  await page.route(url, async (route) => {
+    if (isDue && route.request().method() !== "GET") {
+      isDue = false;
+      await step();
+    }
+    await route.continue();
+  });
+}
+
 /** Until the page would let its user leave unasked. */
 export const untilAllIsSent = () =>
   page.waitForFunction(() => dispatchEvent(new Event("beforeunload", { cancelable: true })));

@@ -11,6 +11,7 @@ import {
   dropFile,
   dropWholeFile,
   HOSTS,
+  justBefore,
   name,
   openTable,
   page,
@@ -201,7 +202,7 @@ export function refusals() {
     await dropWholeFile("nightly.csv", HOSTS.replace("gold", "tin"));
     await button(`Replace ${name}`).waitFor();
     const colleagueUploads = () => cluster.call("POST", `${table}/replace`, HOSTS.replace("gold", "theirs"));
-    await page.route(/\/uploads(\?|$)/, (route) => colleagueUploads().then(() => route.continue()), { times: 1 });
+    await justBefore(/\/uploads(\?|$)/, colleagueUploads);
     await button(`Replace ${name}`).click();
     await see("Someone has replaced or dropped the table");
     assert.equal((await storedRows())[0], "web-1,core,theirs");

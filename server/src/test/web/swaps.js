@@ -9,6 +9,7 @@ import {
   colleagueSets,
   EDITS,
   holdBack,
+  justBefore,
   name,
   openTable,
   page,
@@ -27,22 +28,6 @@ const REFUSAL = /The column (phone|fax) was renamed or removed meanwhile/;
 const changeColumns = (/** @type {object} */ change) => cluster.call("POST", `${table}/columns`, change);
 const swap = () => changeColumns({ rename: { phone: "fax", fax: "phone" } });
 const described = () => cluster.call("GET", table);
-
-/**
- * Runs a step just before the page's next such write reaches the cluster.
- * @param {RegExp} url
- * @param {() => Promise<unknown>} step
- */
-async function justBefore(url, step) {
-  let isDue = true;
-  await page.route(url, async (route) => {
-    if (isDue && route.request().method() !== "GET") {
-      isDue = false;
-      await step();
-    }
-    await route.continue();
-  });
-}
 
 async function typeIntoEmptyPhone() {
   await cell("Rome").click();

@@ -10,6 +10,7 @@ import {
   EDITS,
   HOSTS,
   holdBack,
+  justBefore,
   name,
   numberedRows,
   openTable,
@@ -193,10 +194,9 @@ export function typing() {
   it("leaves the typing where it is when a row that was added earlier arrives", async () => {
     await openTable();
     await button("Add row").click();
-    await page.route(EDITS, async (route) => {
+    await justBefore(EDITS, async () => {
       await cell("gold").click();
       await press("t");
-      await route.continue();
     });
     await press(..."web-0", "Enter");
     await see("Added in version 2");
