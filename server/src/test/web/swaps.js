@@ -137,17 +137,28 @@ export function swaps() {
     assert.equal(await page.getByLabel("New phone").inputValue(), "444");
   });
 
-  it("adds a row that was typed before a restore once its user has looked", async () => {
+  it("adds a row that was typed for an earlier column of that name only once its user has been told", async () => {
     await openTable(CONTACTS);
     await button("Add row").click();
     await press("4");
-    await cluster.call("DELETE", table);
-    await cluster.call("POST", `${table}/restore`, { version: 1 });
+    await changeColumns({ remove: ["city"], add: ["city"] });
     await button("Add").click();
-    await see("The table was restored or made anew meanwhile");
+    await see("The column city was renamed or removed meanwhile");
     await page.locator(".draft:not([aria-busy])").waitFor();
     await button("Add").click();
-    await see("Added in version 4");
+    await see("Added in version 3");
+  });
+
+  it("saves no cell after the restore of a dropped table has taken a swap back", async () => {
+    await openTable(CONTACTS);
+    await swap();
+    await colleagueSets("2", { city: "Roma" });
+    await cell("Roma").waitFor();
+    await typeInto("111", "mine");
+    await cluster.call("DELETE", table);
+    await cluster.call("POST", `${table}/restore`, { version: 1 });
+    await press("Enter");
+    await assertRefused();
   });
 
   it("undoes no edit across a swap", async () => {

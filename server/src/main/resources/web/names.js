@@ -19,13 +19,10 @@ export function lostName({ columns, columns_named_at: namedAt, replaced_at: repl
  */
 export function requireNames(description, named) {
   const lost = lostName(description, named);
-  if (lost !== undefined)
-    throw new Error(
-      `The column ${brief(lost)} was renamed or removed meanwhile. Look at the columns, and begin again.`,
-    );
-  // Across a drop, nothing tells which column is which.
-  if (named.columns.length > 0 && (description.restored_at ?? 0) > named.version)
-    throw new Error("The table was restored or made anew meanwhile. Look at it, and try again.");
+  if (lost === undefined) return;
+  throw new Error(
+    `The column ${brief(lost)} was renamed or removed meanwhile, or a restore came. Look at the columns first.`,
+  );
 }
 
 /**

@@ -71,11 +71,7 @@ async function allRowsAt(table, version, wanted, cancelled) {
  * @param {(Row | null)[]} rows
  */
 function havePresentNames(description, version, rows) {
-  // Across a drop only the order shows a swap. An object lists names such as 2024 first.
-  const present = Object.keys(Object.fromEntries(description.columns.map((name) => [name, ""])));
-  const columns = Object.keys(rows.find(Boolean) ?? {});
-  const shared = present.filter((name) => columns.includes(name));
-  return lostName(description, { version, columns }) === undefined && columns.every((name, at) => name === shared[at]);
+  return lostName(description, { version, columns: Object.keys(rows.find(Boolean) ?? {}) }) === undefined;
 }
 
 /**

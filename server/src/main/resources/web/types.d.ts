@@ -53,8 +53,7 @@ interface Description {
   kept_versions: number[];
   undoable: { upload: string; version: number; time: string; created: boolean } | null;
   replaced_at: number;
-  /** A node of release 0.4.0 gives neither of these. */
-  restored_at?: number;
+  /** A node of release 0.4.0 doesn't give it. */
   columns_named_at?: number[];
   last_replace: string | null;
   shards: number;

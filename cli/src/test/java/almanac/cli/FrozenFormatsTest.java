@@ -56,7 +56,6 @@ class FrozenFormatsTest {
             "oldest_version",
             "oldest_version_after_upload",
             "replaced_at",
-            "restored_at",
             "columns_named_at",
             "last_read",
             "last_upload_age_seconds");

@@ -86,12 +86,16 @@ public record ColumnHistory(List<Step> steps, long forgottenThrough, List<Restin
         return steps.isEmpty() ? 0 : steps.getLast().version;
     }
 
-    /** For each of the table's columns, a version from which it has had its present name. */
-    public List<Long> namedAt(Columns present) {
+    /**
+     * For each of the table's columns, a version from which it has had its present name, or 0 if it never had another. The restore of
+     * a dropped table makes no step, so any restore may have given a column one of its earlier names.
+     */
+    public List<Long> namedAt(Columns present, long restoredAt) {
         Map<Long, Long> versions = new HashMap<>();
         steps.forEach(step -> step.changes.forEach(change -> versions.put(change.id, step.version)));
         return present.ids().stream()
                 .map(id -> versions.getOrDefault(id, forgottenThrough))
+                .map(version -> version == 0 ? 0 : Math.max(version, restoredAt))
                 .toList();
     }
 

@@ -19,6 +19,7 @@ import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Layer;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Deliveries;
+import almanac.format.snapshot.Lineage;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
 import almanac.readers.options.Fields;
@@ -109,8 +110,9 @@ final class TableRoutes {
                                     "created",
                                     tenure.created()));
             reply.put("replaced_at", found.table().base().replacedAt());
-            reply.put("restored_at", found.table().lineage().restoredAt());
-            reply.put("columns_named_at", found.table().lineage().columns().namedAt(found.table().columns()));
+            Lineage lineage = found.table().lineage();
+            reply.put(
+                    "columns_named_at", lineage.columns().namedAt(found.table().columns(), lineage.restoredAt()));
             long uploaded = found.table().base().uploadedMillis();
             reply.put("last_upload", Reply.time(uploaded));
             reply.put(
