@@ -7,8 +7,10 @@ import {
   cell,
   cluster,
   colleagueSets,
+  EDITS,
   HOSTS,
   holdBack,
+  justBefore,
   name,
   numberedRows,
   openTable,
@@ -113,7 +115,7 @@ export function held() {
     await typeInto("gold", "slip");
     await press("Enter");
     await see("Saved as version 2");
-    await page.route("**/edits", (route) => colleagueSets("web-1", { team: "theirs" }).then(() => route.continue()));
+    await justBefore(EDITS, () => colleagueSets("web-1", { team: "theirs" }));
     await press("Control+z");
     await undoAnyway("is saved as a new edit");
     await see("Saved as version 4");
