@@ -36,6 +36,6 @@ An upload that is saved as edits now always has an `origin`. The preview writes 
 | `same_as` | A digest is known only for the version that its file made, so any change of columns has the file sent |
 | A restore or an undo | They go by ids |
 | An edit | It has today's names. An ETag covers the names, and `unchanged_since` sees a change of columns |
-| The page's question about cells that were changed back | It compared rows of several versions by name, and after a swap offered to write one column's cell into the other. It is now left out if the names or their order differ. A swap of two names that are both numbers doesn't show in that order |
+| The page's question about cells that were changed back | It compared rows of several versions by name, and after a swap offered to write one column's cell into the other. It is now left out if [a name has passed to another column](page-names.md) |
 | The page's "Replace the table all the same" | It drops the base, so it is not offered after this refusal |
 | A file without a base | It has today's names. Nothing can tell that it is older |

@@ -177,6 +177,14 @@ export function returnedExports() {
     await see("The columns have been changed since, as version 2.");
   });
 
+  it("shows an export's changes under today's names", { todo: "page-faults-left-of-0.4.0" }, async () => {
+    await openTable();
+    await cluster.call("POST", `${table}/columns`, { rename: { tier: "class" } });
+    await dropChanged(HOSTS.replace("gold", "tin"));
+    await commit().waitFor();
+    assert.match(await page.locator(".stage thead").innerText(), /class/);
+  });
+
   it("offers no Cancel while it changes rows back, which nothing can stop", async () => {
     await openTable();
     await dropChanged(HOSTS.replace("gold", "typo"));

@@ -132,6 +132,24 @@ export function reviews() {
     assert.equal(Number.parseInt(tile, 10), shown);
   });
 
+  it("names who approved a file", { todo: "page-faults-left-of-0.4.0" }, async () => {
+    const { token } = await cluster.call("POST", `${TENANT}/tokens`, { access: "write", name: "approver" });
+    await cluster.call("POST", `${table}/replace?review=true`, NEXT);
+    await visit(`#/tenants/acme/${name}/upload`, token);
+    await button("Approve").click();
+    await button("Make it live").click();
+    await review().waitFor({ state: "detached" });
+    await tab("History");
+    assert.match(await page.locator("tr", { has: button("Inspect version 1") }).innerText(), /approver/);
+  });
+
+  it("lists a new table that waits in review", { todo: "page-faults-left-of-0.4.0" }, async () => {
+    await cluster.call("POST", `${table}/replace?review=true`, NEXT);
+    await visit("#/tenants/acme", writeToken);
+    await see("Dropped tables");
+    assert.equal(await page.getByText(name, { exact: true }).count(), 1);
+  });
+
   it("says why an approval came too late", async () => {
     await cluster.call("POST", `${table}/replace?review=true`, NEXT);
     await visit(`#/tenants/acme/${name}/upload`, writeToken);

@@ -219,6 +219,17 @@ export function swaps() {
     assert.deepEqual(await storedRows(), UNTOUCHED);
   });
 
+  it("sets no rule on a column that a swap has given the name on the way", {
+    todo: "page-swap-on-the-way",
+  }, async () => {
+    await openSetting("Change the rule for fax");
+    await justBefore(new RegExp(`/${name}$`), swap);
+    await page.getByLabel("Must not be empty").check();
+    await button("Save the rule").click();
+    await see("The columns were changed while the rule was being saved");
+    assert.equal((await described()).rules.fax, undefined);
+  });
+
   it("says that the undo of a rename takes a later one back too", async () => {
     await openUndo({ rename: { fax: "telefax" } }, { rename: { telefax: "pager" } });
     await see("The column pager is called fax again, so its later renaming is taken back too.");
