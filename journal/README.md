@@ -183,6 +183,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Many tables, without going over them](many-tables.md)
 - [The web page](web-page.md)
 - [The page's store and its renderer](page-renderer.md)
+- [How the page knows that a name still means its column](page-names.md)
 
 ## Checking it
 

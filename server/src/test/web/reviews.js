@@ -127,9 +127,9 @@ export function reviews() {
     await cluster.call("POST", `${table}/replace?review=true`, NEXT);
     await visit("#/cluster", cluster.adminToken);
     await page.getByRole("row", { name: new RegExp(`${name} in_review`) }).waitFor();
-    const shown = await page.getByRole("row", { name: /acme\/\w+ (open|building|staging) / }).count();
-    const tile = await page.locator(".tiles > *", { hasText: "uploads running" }).innerText();
-    assert.equal(Number.parseInt(tile, 10), shown);
+    const text = await page.locator("main").innerText();
+    const running = text.match(/^acme\/\w+\s+(open|building|staging)\s/gm) ?? [];
+    assert.match(text, new RegExp(`^${running.length}\\s+uploads running`, "m"));
   });
 
   it("names who approved a file", { todo: "page-faults-left-of-0.4.0" }, async () => {
