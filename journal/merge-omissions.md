@@ -24,4 +24,6 @@ The record keeps 1,024 entries and columns, and 256 spans. Beyond that the oldes
 ## How it is tested
 
 `LateUndo`, in the reference model, replays each merge's own cells over the returning file, and says when an undo must be refused. The simulation demands that refusal and allows no other, unless a merge is unrecorded.
-`MergeOmissionsTest` plays the scripted cases at both levels.
+`MergeOmissionsTest` plays the scripted cases at both levels. A second story of `FeedHistoriesTest` leaves uploads open across changes of columns and undos, which the other stories seldom do.
+
+The first version also suspected the merges of 0.3.0, which have no stamps, of lacking any added column. The frozen archives showed that it refused their undos. That release carried no cell on, so its added columns don't count.

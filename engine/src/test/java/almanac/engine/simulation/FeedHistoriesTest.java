@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import java.util.function.Supplier;
 import static almanac.engine.simulation.Scene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +57,23 @@ class FeedHistoriesTest {
                         "too_many_removed");
     }
 
+    @Test
+    void soDoUploadsThatStayOpenAcrossChangesOfColumnsAndUndos() {
+        Map<String, Integer> met = new TreeMap<>();
+        Seeds.fixed(0, 7)
+                .andFresh(4)
+                .playUntilMet(
+                        met,
+                        seed -> Scene.small(scene -> {
+                            new Feeds(scene, new Dice(seed), 0).playWithOpenUploads();
+                            scene.auditor.met.forEach((what, count) -> met.merge(what, count, Integer::sum));
+                        }),
+                        "undo over uploads",
+                        "upload over a column",
+                        "superseded rows",
+                        "unfit_merges");
+    }
+
     private static final class Feeds {
         final Scene scene;
         final Dice dice;
@@ -68,6 +86,11 @@ class FeedHistoriesTest {
         final List<UploadResult> uploads = new ArrayList<>();
         final ColumnChanger changer;
         UploadResult lastNewFile;
+
+        /** The commits of the uploads that are open. */
+ final List<Runnable> open = new ArrayList<>();
+
+ boolean staysOpen;
 
         Feeds(Scene scene, Dice dice, int stillRows) {
             this.scene = scene;
@@ -99,6 +122,33 @@ class FeedHistoriesTest {
             setGates(twoKeysPercent(), new ColumnRules(Map.of()));
             for (int keys : List.of(KEYS, KEYS - 2, KEYS, KEYS - 3)) {
                 replace(index -> index < keys ? Map.of() : null);
+            }
+        }
+
+        void playWithOpenUploads() {
+            replace(1);
+            table.setSettleHours(0);
+            for (int round = 0; round < 12; round++) {
+                sometimes(this::changeColumns, this::merge, this::changeColumns);
+                staysOpen = true;
+                sometimes(this::merge, this::merge, () -> replace(0.3));
+                staysOpen = false;
+                sometimes(this::changeColumns, this::changeColumns, () -> replace(0.7), this::edit, this::edit);
+                dice.<Runnable>oneOf(() -> replace(0.7), () -> replace(0.7), this::merge).run();
+                UploadResult wrong = uploads.getLast();
+                sometimes(this::edit); dice.shuffled(open).forEach(Runnable::run);
+                open.clear();
+                dice.<Runnable>oneOf(this::merge, this::merge, this::changeColumns, this::edit).run();
+ sometimes(() -> undo(wrong), () -> replace(0.3));
+            }
+        }
+
+        private void sometimes(Runnable... steps) {
+            for (Runnable step : steps) {
+                if (dice.chance(0.7)) {
+                    step.run();
+                    table.held(false);
+                }
             }
         }
 
@@ -215,7 +265,7 @@ class FeedHistoriesTest {
         private void merge() {
             List<String> lines = new ArrayList<>(List.of(header() + ",gone"));
             IntStream.range(0, KEYS)
-                    .filter(_ -> dice.chance(0.3))
+                    .filter(_ -> dice.chance(staysOpen ? 0.6 : 0.3))
                     .mapToObj(index -> "k" + index)
                     .forEach(key -> {
                         Map<String, String> row = anyRow(key);
@@ -226,6 +276,13 @@ class FeedHistoriesTest {
 
         private void upload(String query, List<String> lines) {
             Ask ask = scene.upload(TABLE, query, lines.toArray(String[]::new));
+            if (staysOpen) {
+                unlessRefused(ask, () -> {
+                    Scene.OpenUpload upload = scene.open(ask.caller, ask);
+                    open.add(() -> commit(ask, () -> upload.finish()));
+                });
+                return;
+            }
             Body body = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, dice.oneOf(0, 30), false);
             commit(ask, engine -> Scene.replace(engine, ask, body));
         }
@@ -237,9 +294,10 @@ class FeedHistoriesTest {
         }
 
         private void commit(Ask ask, Function<Engine, UploadResult> request) {
-            unlessRefused(ask, () -> {
-                UploadResult result = scene.outside.await(
-                        dice.among(scene.cluster.with(Role.BUILD)).serve(request));
+            commit(ask, () -> scene.outside.await(dice.among(scene.cluster.with(Role.BUILD)).serve(request)));
+        }
+
+        private void commit(Ask ask, Supplier<UploadResult> request) { unlessRefused(ask, () -> { UploadResult result = request.get();
                 replies.uploaded(ask, result);
                 uploads.add(result);
                 lastNewFile = ask.isMerge() || result.first() != null ? lastNewFile : result;
@@ -251,7 +309,7 @@ class FeedHistoriesTest {
                 write.run();
             } catch (AlmanacException e) {
                 replies.checkJustified(ask, e.code());
-                scene.auditor.met.merge(e.code().code(), 1, Integer::sum);
+                scene.auditor.met.merge(e.problem().details().containsKey("unfit_merges") ? "unfit_merges" : e.code().code(), 1, Integer::sum);
             }
         }
 
