@@ -29,10 +29,11 @@ record ColumnStory(List<Ledger.Step> steps) {
      * @param after the table's from its commit on
      * @param fits whether it has the table's columns, but for those that came or went while it was open
      * @param isAmbiguous whether one of its names meant another column at its declared base, or at this try
+     * @param lacksReturned whether it is a replace without a column that has come back since its opening
      */
-    record Fit(ColumnIds own, ColumnIds after, boolean fits, boolean isAmbiguous) {
+    record Fit(ColumnIds own, ColumnIds after, boolean fits, boolean isAmbiguous, boolean lacksReturned) {
         Fit(ColumnIds own, ColumnIds after) {
-            this(own, after, true, false);
+            this(own, after, true, false, false);
         }
     }
 
@@ -253,16 +254,20 @@ record ColumnStory(List<Ledger.Step> steps) {
         });
         boolean fits = after.equals(present);
         if (ask.isMerge()) {
-            return new Fit(ColumnIds.of(own, true), last().ids(), fits, isAmbiguous);
+            return new Fit(ColumnIds.of(own, true), last().ids(), fits, isAmbiguous, false);
         }
         boolean lacksReturned =
                 changed.stream().anyMatch(id -> present.containsKey(id) && !own.containsKey(id) && hadBy(openedAt, id));
-        if (lacksReturned || Set.copyOf(after.values()).size() < after.size()) {
+        if (Set.copyOf(after.values()).size() < after.size()) {
             throw (ask.options().allowSchemaChange() || fits ? ErrorCode.CONFLICT : ErrorCode.SCHEMA_MISMATCH)
                     .because("");
         }
         return new Fit(
-                ColumnIds.of(own, true), ColumnIds.of(after, after.keySet().equals(own.keySet())), fits, isAmbiguous);
+                ColumnIds.of(own, true),
+                ColumnIds.of(after, after.keySet().equals(own.keySet())),
+                fits,
+                isAmbiguous,
+                lacksReturned);
     }
 
     /**

@@ -1,6 +1,5 @@
 package almanac.engine.simulation;
 
-import java.util.function.Supplier;
 import static almanac.engine.simulation.Scene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,9 +88,9 @@ class FeedHistoriesTest {
         UploadResult lastNewFile;
 
         /** The commits of the uploads that are open. */
- final List<Runnable> open = new ArrayList<>();
+        final List<Runnable> open = new ArrayList<>();
 
- boolean staysOpen;
+        boolean staysOpen;
 
         Feeds(Scene scene, Dice dice, int stillRows) {
             this.scene = scene;
@@ -134,12 +134,15 @@ class FeedHistoriesTest {
                 sometimes(this::merge, this::merge, () -> replace(0.3));
                 staysOpen = false;
                 sometimes(this::changeColumns, this::changeColumns, () -> replace(0.7), this::edit, this::edit);
-                dice.<Runnable>oneOf(() -> replace(0.7), () -> replace(0.7), this::merge).run();
+                dice.<Runnable>oneOf(() -> replace(0.7), () -> replace(0.7), this::merge)
+                        .run();
                 UploadResult wrong = uploads.getLast();
-                sometimes(this::edit); dice.shuffled(open).forEach(Runnable::run);
+                sometimes(this::edit);
+                dice.shuffled(open).forEach(Runnable::run);
                 open.clear();
-                dice.<Runnable>oneOf(this::merge, this::merge, this::changeColumns, this::edit).run();
- sometimes(() -> undo(wrong), () -> replace(0.3));
+                dice.<Runnable>oneOf(this::merge, this::merge, this::changeColumns, this::edit)
+                        .run();
+                sometimes(() -> undo(wrong), () -> replace(0.3));
             }
         }
 
@@ -294,10 +297,15 @@ class FeedHistoriesTest {
         }
 
         private void commit(Ask ask, Function<Engine, UploadResult> request) {
-            commit(ask, () -> scene.outside.await(dice.among(scene.cluster.with(Role.BUILD)).serve(request)));
+            commit(
+                    ask,
+                    () -> scene.outside.await(
+                            dice.among(scene.cluster.with(Role.BUILD)).serve(request)));
         }
 
-        private void commit(Ask ask, Supplier<UploadResult> request) { unlessRefused(ask, () -> { UploadResult result = request.get();
+        private void commit(Ask ask, Supplier<UploadResult> request) {
+            unlessRefused(ask, () -> {
+                UploadResult result = request.get();
                 replies.uploaded(ask, result);
                 uploads.add(result);
                 lastNewFile = ask.isMerge() || result.first() != null ? lastNewFile : result;
@@ -309,7 +317,12 @@ class FeedHistoriesTest {
                 write.run();
             } catch (AlmanacException e) {
                 replies.checkJustified(ask, e.code());
-                scene.auditor.met.merge(e.problem().details().containsKey("unfit_merges") ? "unfit_merges" : e.code().code(), 1, Integer::sum);
+                scene.auditor.met.merge(
+                        e.problem().details().containsKey("unfit_merges")
+                                ? "unfit_merges"
+                                : e.code().code(),
+                        1,
+                        Integer::sum);
             }
         }
 

@@ -671,7 +671,7 @@ final class Ledger {
         if ((!ask.options().allowSchemaChange() || ask.isMerge()) && !(hasKey && fit.fits())) {
             verdict.must().add(ErrorCode.SCHEMA_MISMATCH);
         }
-        if (fit.isAmbiguous()) {
+        if (fit.isAmbiguous() || fit.lacksReturned()) {
             verdict.must().add(ErrorCode.CONFLICT);
         }
         return fit;
