@@ -43,9 +43,10 @@ record DraftPlacement(Node node, Draft draft) {
             return backAt(placement, upload.restored());
         }
         ColumnHistory columns = table.lineage().columns();
+        Origin.Opening opening =
+                upload.origin() == null ? null : upload.origin().opening();
         // The column that it names may have another name by now.
-        boolean wereChangedMeanwhile = upload.origin() instanceof Origin origin
-                && origin.opening() instanceof Origin.Opening opening
+        boolean wereChangedMeanwhile = opening != null
                 && columns.stepsAfter(opening.first()).stream().anyMatch(step -> step.version() < table.version());
         return placement.remembering(
                 wereChangedMeanwhile ? null : ranges.after(placement.ranges(), table.version(), columns.changedAt()));

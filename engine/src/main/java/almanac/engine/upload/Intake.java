@@ -122,11 +122,11 @@ final class Intake implements AutoCloseable {
         if (answer == null) {
             return null;
         }
+        Origin.Opening opening =
+                upload.origin() == null ? null : upload.origin().opening();
         boolean isLater = upload.plan() instanceof UploadPlan.AsEdits
                 ? answer.since() > upload.base()
-                : upload.origin() instanceof Origin origin
-                        && origin.opening() instanceof Origin.Opening opening
-                        && answer.since() > opening.last();
+                : opening != null && answer.since() > opening.last();
         Table table = node.table(upload.table());
         ColumnHistory history = table.lineage().columns();
         if (isLater || !table.exists() || !history.reaches(answer.since())) {

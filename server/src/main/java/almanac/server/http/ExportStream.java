@@ -68,7 +68,8 @@ final class ExportStream implements Reads.Output, AutoCloseable {
     public boolean wants(long exported, Schema schema) {
         var _ = selection.schemaOf(schema);
         version = exported;
-        addsLengths = node.placement(table).ranges() instanceof RangeAnswer answer && answer.namesColumn();
+        RangeAnswer answer = node.placement(table).ranges();
+        addsLengths = answer != null && answer.namesColumn();
         return wantsBody && !isHeld();
     }
 
