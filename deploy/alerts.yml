@@ -111,7 +111,7 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "Purged rows are still in the store. A running backup holds that up; else see the reasons of `almanac status`."
+          summary: "Purged rows may still be in the store or on a node. A running backup or an open merge holds that up; else see the reasons of `almanac status`."
 
       - alert: AlmanacRespRefusals
         expr: sum(rate(almanac_resp_refusals_total[5m])) > 0.01 * sum(rate(almanac_resp_keys_total[5m]))

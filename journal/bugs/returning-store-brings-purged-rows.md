@@ -1,7 +1,7 @@
 # A store node that returned after long gave purged rows back to its peers
 
 Names: returning-store-brings-purged-rows
-State: open after further faults, where the rows come back until they are erased again. The rest is fixed
+State: open in that further faults have the rows copied back for a while. The erasure is pending until they are gone again
 
 ## Who found it
 
@@ -24,9 +24,11 @@ Each store node now also passes its deletions on to a peer before it copies from
 
 A deletion names the whole seal of one put, and is not passed on if the name is in use again. So a returned disk still mends what the others have lost, and a later put is safe. Objects that were put over 10 minutes after the member left aren't noted, which bounds the file.
 
+A third step ended the erasure's false end. Until then it counted as done while a store node was away with the rows. Now it waits until every store member is back and has reconciled, and the cleaner has found nothing of it in a pass that began after that (`Absences`, `Clearances.startOver`). See [the other nodes' case](cut-off-zone-keeps-purged-rows.md).
+
 ## What is open
 
-The peers still copy purged rows from the returning node, and keep them until the cleaner's second erasure, in these cases:
+The peers still copy purged rows from the returning node, and keep them until the cleaner's second erasure, in these cases. The erasure is pending meanwhile.
 
 - All nodes that saw the deletion are down or have lost their disks.
 - The absent node has another put of the object than they had.
@@ -48,6 +50,6 @@ Each deletion is sent once more by each holder to each peer, in batches. A node 
 
 ## Test
 
-`ReturningStoreTest`, `OwedDeletionsTest`, and in `StoreNodeFaultTest`: `repairDoesNotBringBackWhatWasDeletedBeforeTheOthersRestarted`, `emptiedNodeCopiesNothingDeletedFromOneThatReturns` and `deletionThatANodeMissedSparesALaterPutOfTheName`.
+`ReturningStoreTest`, which failed before the third step at its check that the erasure is pending, `OwedDeletionsTest`, and in `StoreNodeFaultTest`: `repairDoesNotBringBackWhatWasDeletedBeforeTheOthersRestarted`, `emptiedNodeCopiesNothingDeletedFromOneThatReturns` and `deletionThatANodeMissedSparesALaterPutOfTheName`.
 
 `StoreNodeFaultTest.repairDoesNotBringBackWhatWasDeletedBeforeTheOthersLostTheirDisks` is expected to fail. It shows the first open case.

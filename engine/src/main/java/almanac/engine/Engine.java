@@ -14,6 +14,7 @@ import almanac.engine.copy.CopyFiles;
 import almanac.engine.copy.CopyRanges;
 import almanac.engine.copy.LateRoutes;
 import almanac.engine.copy.OwnShare;
+import almanac.engine.copy.Unerased;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.follow.TenantFeed;
@@ -219,6 +220,7 @@ public final class Engine {
             revocations.start();
             lookups.start();
             TenantFeed.answerOthers(node);
+            node.calls().answer(Unerased.Ask.class, ask -> Unerased.answer(ask, node.catalog(), copies));
             elders.start();
             resumption.start(copies);
             compactor.start();

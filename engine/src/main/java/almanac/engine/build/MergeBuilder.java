@@ -149,8 +149,10 @@ public final class MergeBuilder {
     private Merged write(RowSet rows, ObjectWriter objects) {
         long memoryBytes = Math.min(
                 workshop.differenceBytes() / SORTED_PART, 4L * node.sizes().keyedBytes());
+        // The rows as they were sent may have cells that a purge has erased, so they go with the upload.
+        ObjectWriter spills = ObjectWriter.atRandom(node, upload.id());
         SortedRows sorted = new SortedRows(
-                node, upload.table().tenant(), table.hash(), upload.options().duplicates(), rows, memoryBytes, objects);
+                node, upload.table().tenant(), table.hash(), upload.options().duplicates(), rows, memoryBytes, spills);
         if (rows.rows() > 0) {
             node.fileRows().openIfUnheld(FileRows.Source.of(upload.table(), table));
         }

@@ -143,7 +143,7 @@ final class SortedRows {
         int bits = Math.min(
                 sorter.bits(),
                 Slice.bitsToSplit(batch.recordBytes(), node.sizes().runFileBytes() / Workspace.PARTITION_COPIES));
-        RunWriter run = new RunWriter(node, () -> objects, hash, bits);
+        RunWriter run = new RunWriter(node, () -> objects, hash, bits).temporary();
         for (Slice partition : Slice.ALL.split(bits)) {
             run.add(partition.index(), node.compute(() -> {
                 RunBuffer records = new RunBuffer();

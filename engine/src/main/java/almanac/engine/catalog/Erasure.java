@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * @param revision above those of all the table's earlier commits, and below those of all later ones
  * @param spared the owner of the objects that the purge itself wrote
  * @param formerOwners of the runs and data files that the table had, which serve no other table. Data files, and runs of release 0.1.0, carry no label
- * @param isDone whether all segments have been rewritten
+ * @param isDone whether the bytes have left the store, and no node or open merge keeps any
  */
 public record Erasure(long tag, long revision, long spared, List<Long> formerOwners, boolean isDone) {
     public static final Family<Erasure> FAMILY = Family.of("erasure/", Erasure.class);

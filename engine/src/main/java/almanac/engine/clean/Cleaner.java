@@ -17,6 +17,7 @@ import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.port.Troubles;
 import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadHead;
 import almanac.engine.protocol.Writes;
 import almanac.engine.storage.Deed;
@@ -112,7 +113,7 @@ public final class Cleaner {
         this.thinning = new Thinning(node);
         this.folder = new Folder(node);
         this.absences = new Absences(node);
-        this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace());
+        this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace(), absences);
         this.mender = new Mender(node);
         this.oldUndos = new OldUndos(node, writes);
         this.marks = new Marks(node);
@@ -165,6 +166,9 @@ public final class Cleaner {
         // Each step is safe without the others, so none that fails holds up the next.
         Troubles troubles = node.scheduler().troubles();
         troubles.attempt("close the claims on purged rows", strays::closeThoseHoldingUpErasures);
+        if (absences.hasStoreReturned()) {
+            clearances.startOver();
+        }
         long listedAfter = node.catalog().revision();
         // Packs pile up while no cleaner runs. A fold lists those of its claim again.
         long mostPacks = node.settings().cacheBytes() / 4 / LISTED_BYTES;
@@ -198,7 +202,8 @@ public final class Cleaner {
                 .toList();
         Set<String> claimed = strays.holdingUpErasures().stream()
                 .map(claim -> Objects.requireNonNull(claim.get().source()).table())
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
+        claimed.addAll(withEarlierMerges(erasures));
 
         Marks.Live live = marks.mark(pointers, pins, horizon);
         // A purge may keep a table's file, so what it left is known only while the table can be read.
@@ -224,7 +229,7 @@ public final class Cleaner {
         // A kept version may share a run with its table's present one, so no owner is ruled out for serving a table.
         unnamed.removeAll(suspectsOfKept.among(lasting.keySet(), window.endsPass(), live.unreadableKept(), Set.of()));
 
-        troubles.attempt("delete parts", () -> delete(parts, owner -> !open.contains(owner)));
+        boolean partsAreGone = troubles.attempt("delete parts", () -> delete(parts, owner -> !open.contains(owner)));
         boolean isClean = false;
         if (!onHold) {
             boolean filesAreGone = troubles.attempt("delete data files", () -> deleteDataFiles(bases, spared, live));
@@ -236,7 +241,7 @@ public final class Cleaner {
             boolean runsAreGone = troubles.attempt(
                     "delete purged runs",
                     () -> eraser.deletePurged(runs, erasures, needed, purged -> Listings.delete(node, purged)));
-            isClean = filesAreGone && runsAreGone;
+            isClean = partsAreGone && filesAreGone && runsAreGone;
         }
         List<Versioned<Erasure>> recorded = erasures.stream()
                 .filter(erasure -> erasure.generation() <= listedAfter)
@@ -263,6 +268,32 @@ public final class Cleaner {
                 pointers.stream().filter(pointer -> pointer.value() != null).toList(),
                 recorded,
                 onHold);
+    }
+
+    /**
+     * The tables whose erasures wait for a merge that was open at the purge, since its parts may have erased cells. It reads the
+     * uploads before it first waits.
+     */
+    private List<String> withEarlierMerges(List<Versioned<Erasure>> erasures) {
+        Set<String> pending = erasures.stream()
+                .filter(erasure -> !erasure.get().isDone())
+                .map(Versioned::name)
+                .collect(Collectors.toSet());
+        List<Upload> open = UploadHead.all(node.catalog()).stream()
+                .filter(head -> pending.contains(head.table().toString()))
+                .map(head -> head.record(node.catalog()).get())
+                .filter(Upload::outlastsPurges)
+                .toList();
+        return open.stream()
+                .filter(this::mayPrecedePurge)
+                .map(upload -> upload.table().toString())
+                .toList();
+    }
+
+    private boolean mayPrecedePurge(Upload merge) {
+        boolean[] precedes = {true};
+        Tasks.attempt("read a purged table", () -> precedes[0] = merge.hasOutlastedPurge(node.table(merge.table())));
+        return precedes[0];
     }
 
     private long mostOfAKind() {

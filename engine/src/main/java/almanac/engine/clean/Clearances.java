@@ -38,6 +38,11 @@ final class Clearances {
         byTable = noted;
     }
 
+    /** For when objects may have come back. */
+    void startOver() {
+        byTable = Map.of();
+    }
+
     boolean has(Versioned<Erasure> erasure) {
         Progress progress = progressOf(erasure);
         return progress != null && progress.isWhole();

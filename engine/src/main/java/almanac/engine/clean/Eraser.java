@@ -49,6 +49,7 @@ final class Eraser {
     private final ObjectStore store;
     private final Catalog catalog;
     private final Workspace workspace;
+    private final Absences absences;
 
     private record Form(Listed object, byte[] bytes) {}
 
@@ -62,7 +63,8 @@ final class Eraser {
 
     private final Map<Long, Label> labels = new HashMap<>();
 
-    Eraser(Scheduler scheduler, ObjectStore store, Catalog catalog, Workspace workspace) {
+    Eraser(Scheduler scheduler, ObjectStore store, Catalog catalog, Workspace workspace, Absences absences) {
+        this.absences = absences;
         this.workspace = workspace;
         this.scheduler = scheduler;
         this.store = store;
@@ -179,12 +181,13 @@ final class Eraser {
             ended.clear();
         }
         if (!isMidway) {
+            List<Versioned<Erasure>> done = absences.unheld(ended);
             Tasks.forEach(
                     scheduler,
-                    ended.size(),
+                    done.size(),
                     RECORDS_AT_ONCE,
                     index -> catalog.swap(new Transaction()
-                            .replace(ended.get(index), ended.get(index).get().done())));
+                            .replace(done.get(index), done.get(index).get().done())));
             onHeldUp.accept(inTheWay);
         }
     }

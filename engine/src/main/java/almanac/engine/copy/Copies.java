@@ -3,6 +3,7 @@ package almanac.engine.copy;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Holders;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.cluster.Calls;
@@ -149,6 +150,19 @@ public final class Copies {
                         reshares.lackingShards())
                 .distinct()
                 .limit(limit)
+                .map(copy -> copy.name.toString())
+                .toList();
+    }
+
+    /** The tables whose copies have yet to take their last purge. One that failed to load anything has nothing to erase. */
+    List<String> unerased() {
+        if (!readiness.hasDeletedLeftovers()) {
+            throw ErrorCode.UNAVAILABLE.because("The folder of " + self + " still has files of its last run.");
+        }
+        return follower.behind().stream()
+                .filter(copy -> copy.held() != null || copy.setback == null)
+                .filter(copy -> copy.generation()
+                        < catalog.read(Erasure.FAMILY, copy.name.toString()).generation())
                 .map(copy -> copy.name.toString())
                 .toList();
     }

@@ -12,7 +12,7 @@ final class Readiness {
     private volatile boolean ready;
     private volatile boolean settled;
     private Set<TableName> required = Set.of();
-    private boolean hasDeletedLeftovers;
+    private volatile boolean hasDeletedLeftovers;
 
     Readiness(MappedFiles disk) {
         this.disk = disk;
@@ -24,6 +24,10 @@ final class Readiness {
 
     boolean hasSettled() {
         return settled;
+    }
+
+    boolean hasDeletedLeftovers() {
+        return hasDeletedLeftovers;
     }
 
     /** These must be awake. Any other that is on its way back from the shelf counts as loaded, as it did while it was dormant. */

@@ -26,6 +26,7 @@ public final class RunWriter {
     private final RunBuffer.Partition[] partitions;
     private Consumer<FileRef> onSaved = _ -> {};
     private boolean isDifference;
+    private Address.Kind kind = Address.Kind.RUN;
 
     /** Without {@code objects}, every file stays inline. */
     public RunWriter(Node node, @Nullable Supplier<ObjectWriter> objects, KeyHash hash, int partitionBits) {
@@ -39,6 +40,12 @@ public final class RunWriter {
     /** For a run of changed and removed rows, which the store may pack. */
     public RunWriter ofDifference(boolean isOne) {
         isDifference = isOne;
+        return this;
+    }
+
+    /** For a run that no snapshot will name. It is deleted as soon as its owner is closed. */
+    public RunWriter temporary() {
+        kind = Address.Kind.PART;
         return this;
     }
 
@@ -92,7 +99,7 @@ public final class RunWriter {
         }
         FileRef saved = isDifference
                 ? objects.get().saveDifference(file)
-                : objects.get().save(Address.Kind.RUN, file);
+                : objects.get().save(kind, file);
         onSaved.accept(saved);
         return saved;
     }

@@ -21,7 +21,7 @@ class ReturningStoreTest {
     /** Of three store nodes none is replaced, and of four one is. */
     @ParameterizedTest
     @ValueSource(strings = {"", " store-4"})
-    void purgedRowsThatComeBackAfterTheHistoryHasPassedAreErasedAgain(String fourth) {
+    void erasureIsPendingUntilWhatAStoreNodeBringsBackIsErasedAgain(String fourth) {
         Scene.play(HISTORY_MILLIS, Settings.Sizes.DEFAULT, 1000, scene -> {
             scene.auditor.stop();
             Fleet fleet = new Fleet(
@@ -38,16 +38,22 @@ class ReturningStoreTest {
             scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
             fleet.pass(2 * HISTORY_MILLIS);
             assertThat(holding(scene)).isEmpty();
+            assertThat(isDone(scene)).isFalse();
 
             // The fake store nodes forget what is deleted, even while they are down.
             ObjectStore store = scene.front.engine.node().store();
             kept.forEach((name, bytes) -> scene.outside.await(store.put(name, bytes, ObjectStore.Lane.BULK)));
             fleet.start("store-3");
-            fleet.pass(HISTORY_MILLIS / 2);
+            fleet.await("the erasure is done", () -> isDone(scene));
 
             assertThat(holding(scene)).isEmpty();
+            fleet.pass(2 * HISTORY_MILLIS);
             assertThat(scene.cluster.pointers.names(Erasure.FAMILY)).isEmpty();
         });
+    }
+
+    private static boolean isDone(Scene scene) {
+        return scene.cluster.pointers.get(Erasure.FAMILY, TABLE.toString()).isDone();
     }
 
     private static Map<String, byte[]> holding(Scene scene) {

@@ -26,7 +26,7 @@ public final class MetricHelp {
             entry("budget_bytes", "The memory that requests may hold"),
             entry("budget_used_bytes", "The memory that requests hold"),
             entry("backup_age_seconds", "Age of the latest backup that holds every table; absent before the first"),
-            entry("erasure_pending_tables", "Purged or deleted tables whose bytes the cleaner has yet to erase"),
+            entry("erasure_pending_tables", "Purged or deleted tables whose bytes the store or a node may still have"),
             entry("tls_seconds_left", "Until the first of the node's certificates, or its authority's, expires"),
             entry("serve_copies", "Tables of which the node has a copy"),
             entry("serve_hot_copies", "Copies that are wholly in memory"),
