@@ -26,7 +26,7 @@ The forced map has a record that says that visits are due. It is a `Hold` with a
 For this release it never lapses, and stops only the condemning of objects. So a full store can still be cleaned of what was condemned before.
 While it stands, a table that lacks only runs gives 503. `table_damaged` would advise the user to overwrite the edits.
 
-A table that is dropped or overwritten before its visit keeps that last version with its runs missing, so it may not be restorable. This is read from the code.
+A drop or a new file gets that 503 too while a run of the table has a remnant, since [the version that it keeps would lack that run](bugs/gaps-in-the-fixes-of-forced-starts.md).
 
 ## Tokens
 

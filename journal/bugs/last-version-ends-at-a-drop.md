@@ -17,7 +17,7 @@ A drop passed on only the versions that were [kept already](kept-versions-end-at
 
 ## Fix
 
-A drop and a new file share `History.keptAfter`, which adds the version that ends. A drop with `abandon_history` adds none. The first form kept that one too, and its damaged files then held up a neighbour's erasure for a week, which `ErasedBytesTest` showed.
+A drop and a new file share `History.keptAfter`, which adds the version that ends. A drop of a damaged table with `abandon_history` adds none. The first form kept that one too, and its damaged files then held up a neighbour's erasure for a week, which `ErasedBytesTest` showed.
 
 ## Cost
 

@@ -106,8 +106,9 @@ final class TableOperations {
         ColumnSuccession columns = ColumnSuccession.of(draft, placement, null, false);
         Placement had = DraftPlacement.withRules(node.placement(draft.name()), columns.rules());
         Base.Dropped dropped = new Base.Dropped(Placement.FAMILY.encoder().apply(had.heldBy(List.of())));
-        // An abandoned version may be unreadable, and keeping it would hold up the erasures beside its damaged files.
-        List<Kept> kept = request.abandonsHistory() ? history.kept(table) : history.keptAfter(table, draft.revision());
+        // Keeping a damaged version would hold up the erasures beside its files.
+        boolean isAbandoned = request.abandonsHistory() && node.damage().survey(draft.name()) != null;
+        List<Kept> kept = isAbandoned ? history.kept(table) : history.keptAfter(table, draft.revision());
         Base base = draft.nextBase(dropped).keeping(kept, table.base());
         // The history, which tells a restore of its hours, may end before its last version does.
         Base noted = base.with(

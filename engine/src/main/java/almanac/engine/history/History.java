@@ -2,6 +2,7 @@ package almanac.engine.history;
 
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.core.AlmanacException;
@@ -191,8 +192,13 @@ public final class History {
         return current.lineage().keptSince(undoExpiredBefore());
     }
 
-    /** Those that are kept once a new file or a drop at that revision has ended the table's tenure. */
+    /** Those that are kept once a new file or a drop at that revision has ended the table's tenure. Throws while a forced
+     * start has left it runs that a builder is yet to rebuild, since that builder visits only the last version. */
     public List<Kept> keptAfter(Table ended, long revision) {
+        if (Hold.followsForcedStart(node.catalog())
+                && ended.snapshot().edits().stream().anyMatch(run -> Remnant.find(node, run) != null)) {
+            throw Damage.beingRebuilt();
+        }
         return Stream.concat(
                         ended.exists() ? Stream.of(Kept.of(ended, revision)) : Stream.empty(), kept(ended).stream())
                 .limit(node.settings().pastUploads())

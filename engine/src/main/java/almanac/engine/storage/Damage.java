@@ -90,6 +90,10 @@ public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
                 + " can't be read. Upload a file with overwrite_edits=true to replace all of them, or drop the table.");
     }
 
+    public static AlmanacException beingRebuilt() {
+        return ErrorCode.UNAVAILABLE.because("The table's edits are being rebuilt after a forced start. Try again.");
+    }
+
     /** Runs a read of a table, and throws {@code TABLE_DAMAGED} if that is why it fails. */
     public <T> T explaining(TableName name, Supplier<T> read) {
         try {
@@ -117,7 +121,7 @@ public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
     public @Nullable Loss survey(TableName name, Check check) {
         Loss loss = find(name, check);
         if (loss != null && Hold.followsForcedStart(catalog) && loss.isOnlyOfRuns()) {
-            throw ErrorCode.UNAVAILABLE.because("The table's edits are being rebuilt after a forced start. Try again.");
+            throw beingRebuilt();
         }
         return loss;
     }

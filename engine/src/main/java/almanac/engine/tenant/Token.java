@@ -45,13 +45,13 @@ public record Token(
                 Grant.admin(Sha256.of(adminToken)), new byte[0], true, "", null, null, false, null, null, null);
     }
 
-    /** Throws if the mirror shows a writer's token revoked or expired. Otherwise returns the condition that it is unchanged. */
+    /** Throws if the mirror shows a writer's token revoked, expired or suspended. Otherwise returns the condition that it is unchanged. */
     public static PointerStore.Condition unrevoked(Node node, String credential) {
         Versioned<Token> token = node.catalog().read(FAMILY, credential);
-        if (token.value() != null && token.get().hasEnded(node)) {
+        if (token.value() != null && !token.get().works(node)) {
             throw ErrorCode.UNAUTHORIZED.because(
                     "The token " + token.get().grant().token()
-                            + ", which began this write, has been revoked or has expired. Send it again with a valid one.");
+                            + ", which began this write, has been revoked or suspended, or has expired. Send it again with a valid one.");
         }
         return token.unchanged();
     }

@@ -48,6 +48,18 @@ class KeptVersionsTest {
         });
     }
 
+    @Test
+    void leaveToAbandonTheHistoryCostsASoundTableNothing() {
+        Scene.withLateUndos(false, scene -> {
+            long last = scene.replace("", file(1, "1")).version();
+            scene.auditor.stop();
+            scene.abandon();
+            scene.outside.sleep(5 * Scene.SHORT_HISTORY_MILLIS);
+
+            assertThat(Scene.lines(scene.outside.await(scene.export(last, 0)))).containsExactly("k0,1");
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void droppedTableComesBackWithItsMergesAndEditsAfterTheHistoryHasExpired(boolean isLarge) {

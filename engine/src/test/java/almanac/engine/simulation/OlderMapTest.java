@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Recovered;
+import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.history.Remnant;
@@ -16,6 +17,7 @@ import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Tokens;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +73,47 @@ class OlderMapTest {
             awaitVisits(scene);
 
             assertThat(scene.rows()).isEqualTo(rows);
+        });
+    }
+
+    @Test
+    void tableThatIsDroppedBeforeItsVisitCanBeRestored() {
+        Scene.largeForADay(scene -> {
+            RemnantsTest.edit(scene, 30);
+            List<String> rows = scene.rows();
+            List<Change> older = mapAtRest(scene);
+            List<String> runs = runObjects(scene);
+            editUntilRunsAreReplaced(scene);
+            awaitDeletionOfSome(scene, runs);
+            scene.cluster.with(Role.BUILD).forEach(Machine::crash);
+            force(scene, older);
+
+            CompletableFuture<Long> drop = scene.cluster
+                    .machine("serve-1")
+                    .serve(engine -> engine.tables().drop(TABLE, new Caller("", "drop")));
+            scene.outside.sleep(3000);
+            scene.cluster.with(Role.BUILD).forEach(Machine::start);
+            long dropped = scene.outside.await(drop);
+            awaitVisits(scene);
+
+            assertThat(Scene.lines(scene.outside.await(scene.export(dropped - 1, 0))))
+                    .isEqualTo(rows);
+        });
+    }
+
+    @Test
+    void suspendedTokenCommitsNothingThatItHadBegun() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "kept"));
+            Tokens.Issued token = RevocationsTest.issue(scene);
+            List<Change> older = mapAtRest(scene);
+            RevocationsTest.revoke(scene, token);
+            force(scene, older);
+
+            Caller admitted = new Caller(token.id(), "begun");
+            assertRefused(
+                    ErrorCode.UNAUTHORIZED,
+                    () -> scene.call(engine -> engine.tables().drop(TABLE, admitted)));
         });
     }
 
