@@ -32,7 +32,9 @@ A listing that falls wholly into a stretch still comes back short. Nothing is de
 
 ## Cost
 
-An edit waits for three calls in a row, where it waited for one. A miss takes four calls in place of two, and a deletion three in place of two. [Performance](../../docs/performance.md) has the time.
+An edit waits for three calls in a row, where it waited for one. A miss takes four calls in place of two, and a deletion three in place of two. 
+
+With calls of 20 ms that is at least 60 ms, where it was 29. One run of `experiments/zones/bucket.py`, on four cores that were shared with other tests, gave medians of 125 to 278 ms, and lost none of 32,942 edits. It had no run of 0.4.0 beside it, so it says little of the cost.
 
 ## Test
 
