@@ -43,4 +43,4 @@ A tenant's deletion announces all of its revoked tokens, so that a repeat also c
 A manager may have made 1,000 tokens of up to 13 KB each, which is too much for one swap. Having each write also require its maker's record would add a condition to commits for good.
 So the first swap revokes the manager, which stops it making more, and notes `keepsIssued=false`. The request then revokes the rest before it answers. Any node with the whole map that sees such a record finishes the work a second later, in case that node died.
 
-A revocation without `keep_issued` after one with it does end the tokens, since that is how an admin reacts to a leak found later. A record from 0.3.0 has no such note, and its tokens stay even if it is revoked again.
+A revocation without `keep_issued` after one with it does end the tokens, since that is how an admin reacts to a leak found later. A record from 0.3.0 has no such note, and counts as one that kept them.

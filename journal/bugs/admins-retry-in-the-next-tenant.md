@@ -1,7 +1,7 @@
 # The admin's late retry of a write is saved again in a tenant that was made again
 
 Names: admins-retry-in-the-next-tenant, core3-6, try9-2
-State: fixed, unless the admin passes `reuse_name=true`
+State: open if the admin passes `reuse_name=true`. The rest is fixed
 
 ## Who found it
 
@@ -39,6 +39,13 @@ It moves only while a builder runs, and a repeated deletion under a new key or a
 
 A change of limits that found no tenant, under a name that never had one, still takes effect if it is retried without the id once the tenant is made. It is saved only once.
 
+## What is open
+
+After `reuse_name=true`, a retry without the id is saved in the new tenant. A fifth model weighed requiring the id for as long as the name would have rested, and didn't build that.
+
+- It would not close the bug. A second process that retries under its caller's key asks for the id anew, and so sends the new one. That is also what the loading script sends.
+- It would refuse, for a day, every plain request of an admin who has just said that no retry can come.
+
 ## Cost
 
 One request for each tenant and client, with the admin token only. One more condition in the swaps of its writes. The rest breaks scripts that delete a tenant and make it again at once.
@@ -47,3 +54,4 @@ One request for each tenant and client, with the admin token only. One more cond
 
 `RemadeTenantsTest` over HTTP, `LateWritesOfTenantsTest` for the swap, and `TenantIdsTest` for the client. The three tests that were expected to fail now send the id, and expect `tenant_changed` in place of the first outcome, which the deletion has erased.
 `RerunTest.aRerunUnderItsOwnKeyIsNotSavedInTheNextTenantOfThatName` was expected to fail, and now finds the name resting. `TenantKeysTest` has the end of the rest.
+`RemadeTenantsTest.adminsRetryWithoutAnIdIsNotSavedInATenantThatReusesTheName` is expected to fail.

@@ -1,7 +1,7 @@
 # A revoked manager's tokens went on working
 
 Names: tokens-outlast-their-manager
-State: fixed
+State: fixed. For a leaked admin token, the operator must say since when it was known
 
 ## Who found it
 
@@ -17,8 +17,28 @@ It was designed so, to let a manager be replaced.
 
 ## Fix
 
-They are revoked with it, unless `keep_issued=true`. See [the design](../token-lease.md#a-managers-tokens). Tokens that a leaked admin token made still outlive its rotation, as the manual says.
+They are revoked with it, unless `keep_issued=true`. See [the design](../token-lease.md#a-managers-tokens).
+
+A third model took up what was left.
+
+- **A leaked admin token.** `cluster rotate admin-token --leaked-since TIME` revokes, once the old token can make no more, all that the admin has made since then, with their own tokens. A plain rotation ends by saying that those go on working, and how to end them.
+- **0.3.0's managers.** A manager that 0.3.0 had revoked kept its tokens even if it was revoked again. A second revocation now ends them, as it does after one with `keep_issued`. The upgrade itself still ends none.
+
+No default can do this. The intruder's requests are the same as the admin's, and nothing in the cluster knows when a token leaked.
+
+| Way | Why not |
+|---|---|
+| Revoke all at each rotation | A routine rotation would stop every tenant |
+| Revoke what the old token made | That is every token, until the second rotation |
+| Suspend them instead | A suspension isn't announced to nodes whose mirror has stopped, and one `token resume` would bring the intruder's back |
+
+An intruder who knows the idempotency key under which the admin made an earlier token can be shown that token again, until the rotation. Random keys, which the client and the command line make, rule that out.
+
+## Cost
+
+The admin's own tokens since that time end too. They are revoked one request at a time.
 
 ## Tests
 
 Three in `RevocationsTest`, one each in `RightsTest` and the browser, the simulation's `Revoker`, and the checker's tokens.
+`RevocationsTest.tokensOfAManagerThatAnEarlierReleaseRevokedStayUntilItIsRevokedAgain` replaces a test of the faulty behaviour, and failed without the fix. `RotationTest.whatTheOldAdminTokenBeganOrMadeSinceItsLeakEndsWithTheRotation` runs on a real node.

@@ -1,7 +1,7 @@
 # A tenant's usage showed the tables of the last one with its name
 
 Names: usage-of-a-former-tenant
-State: fixed, and never released
+State: fixed
 
 ## Who found it
 
@@ -17,8 +17,14 @@ A copy counts its keys in stripes, which are collected each second, and a round 
 
 ## Fix
 
-When a copy is withdrawn, its counts are collected at once. If its tenant is gone, they are thrown away. A lookup that is under way in that very moment can still count for the next tenant. On real processes the same script then showed 84.
+When a copy is withdrawn, its counts are collected at once. On real processes the same script then showed 84.
+
+That left a lookup or an upload that was under way in that very moment, which another model closed. A copy's counters, and an upload's, note the revision at which they began, and count for no tenant that was made again since. A copy whose name passes to another tenant takes new counters.
+
+## Cost
+
+One more read of the tenant's record for each report of a copy that has had lookups.
 
 ## Test
 
-`FormerTablesTest.usageOfATenantThatIsMadeAgainHasNoneOfTheLastOnesKeysOrTables`.
+`FormerTablesTest.usageOfATenantThatIsMadeAgainHasNoneOfTheLastOnesKeysOrTables`, and `lookupAndUploadThatAreUnderWayCountForNoLaterTenant`, which failed without the second fix.

@@ -9,6 +9,7 @@ import almanac.cli.cluster.LocalCluster;
 import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Csv;
+import almanac.client.Paging;
 import almanac.client.Table;
 import almanac.client.Token;
 import almanac.client.Upload;
@@ -28,6 +29,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -92,7 +94,7 @@ class RotationTest {
     }
 
     @Test
-    void whatTheOldAdminTokenBeganIsNotCommittedAfterTheRotation(@TempDir Path home) throws Exception {
+    void whatTheOldAdminTokenBeganOrMadeSinceItsLeakEndsWithTheRotation(@TempDir Path home) throws Exception {
         Installation almanac = Installation.in(home);
         LocalCluster cluster = oneNode(almanac);
         ClusterConfig config = cluster.config();
@@ -105,8 +107,32 @@ class RotationTest {
             Upload begun = oldAdmin.table("acme/prices").openUpload(UploadOptions.DEFAULT);
             begun.putPart(1, Csv.of("k,v\na,late\n"));
 
-            almanac.ok("cluster rotate admin-token --dir prod");
+            Token earlier = oldAdmin.createToken("acme", Token.Access.MANAGE);
+            Instant leaked = Instant.parse(oldAdmin.allTokens(Paging.FIRST)
+                            .items()
+                            .getFirst()
+                            .created()
+                            .orElseThrow())
+                    .plusMillis(1);
+            Token ofEarlier = Almanac.connect(urls, earlier.secret()).createToken("acme", Token.Access.READ);
+            Token manager = oldAdmin.createToken("acme", Token.Access.MANAGE);
+            List<Token> later = List.of(
+                    manager,
+                    Almanac.connect(urls, manager.secret()).createToken("acme", Token.Access.WRITE),
+                    oldAdmin.createReadAllToken());
 
+            almanac.ok("cluster rotate admin-token --dir prod --leaked-since " + leaked);
+
+            assertThat(later)
+                    .allSatisfy(token -> assertThatThrownBy(
+                                    Almanac.connect(urls, token.secret()).table("acme/prices")::info)
+                            .hasMessageContaining("unknown, revoked or expired"));
+            assertThat(List.of(earlier, ofEarlier))
+                    .allMatch(token -> Almanac.connect(urls, token.secret())
+                                    .table("acme/prices")
+                                    .info()
+                                    .rows()
+                            == 1);
             Table table = Almanac.connect(urls, config.adminToken()).table("acme/prices");
             assertThatThrownBy(() -> table.upload(begun.id()).commit(1)).hasMessageContaining("has been revoked");
             assertThat(table.replace(Csv.of("k,v\na,2\n")).version()).isEqualTo(2);

@@ -22,6 +22,7 @@ import almanac.server.node.OperatorMap;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -219,6 +220,11 @@ public final class MemberChanges implements AutoCloseable {
             };
             new Rotation(cluster, machines, log, revoke).run(cluster.adminTokenFile(), _ -> {});
         }
+    }
+
+    /** For after a rotation. Returns their ids. */
+    public List<String> revokeTokensMadeSince(Instant leaked) throws IOException {
+        return LeakedAdminToken.revokeMadeSince(leaked, inService(), log);
     }
 
     /** Restarts the pointer nodes, one at a time. */

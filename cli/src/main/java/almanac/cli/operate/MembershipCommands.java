@@ -12,9 +12,11 @@ import almanac.engine.core.Levels;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.Versions;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -209,21 +211,45 @@ final class MembershipCommands {
                 "Every node must be running. The secret takes a restart of the pointer nodes, one at a time. It first finishes a rotation that was interrupted. "
                         + GUIDED
             },
-            footer = {"  almanac cluster rotate admin-token", "  almanac cluster rotate secret --dir prod"})
+            footer = {
+                "  almanac cluster rotate admin-token",
+                "  almanac cluster rotate admin-token --leaked-since 2027-01-09T00:00:00Z",
+                "  almanac cluster rotate secret --dir prod"
+            })
     static final class Rotate extends Change {
         @Parameters(paramLabel = "admin-token|secret", description = "Which of the two.")
         String which = "";
 
+        @Option(
+                names = "--leaked-since",
+                paramLabel = "TIME",
+                description =
+                        "Also revoke the tokens that the admin token has made since then, and those that they made.")
+        @Nullable
+        Instant leaked;
+
         @Override
         void apply(MemberChanges membership) throws IOException, InterruptedException {
+            Instant since = leaked;
+            boolean isOfAdmin = which.equals("admin-token");
+            if (since != null && (!isOfAdmin || since.isAfter(Instant.now()))) {
+                throw new Failure(Exit.USAGE, "--leaked-since goes with admin-token, and takes a time in the past");
+            }
             switch (which) {
                 case "admin-token" -> membership.rotateAdminToken();
                 case "secret" -> membership.rotateSecret();
                 default -> throw new Failure(Exit.USAGE, "say what to rotate: admin-token or secret");
             }
+            List<String> revoked = since == null ? List.of() : membership.revokeTokensMadeSince(since);
+            String ofTokens = since != null
+                    ? " Revoked " + Text.count(revoked.size(), "token") + ", with any that they made."
+                    : isOfAdmin
+                            ? " The tokens that it made go on working. If it has leaked, run this again with --leaked-since."
+                            : "";
             output.result(
-                    Map.of("rotated", which),
-                    () -> "Every running node has the new " + which.replace('-', ' ') + ", and refuses the old one.");
+                    Map.of("rotated", which, "revoked", revoked),
+                    () -> "Every running node has the new " + which.replace('-', ' ') + ", and refuses the old one."
+                            + ofTokens);
         }
     }
 }

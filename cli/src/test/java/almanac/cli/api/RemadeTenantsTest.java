@@ -7,6 +7,7 @@ import almanac.client.Almanac;
 import almanac.client.OutcomeUnknownException;
 import almanac.client.Table;
 import almanac.client.WriteOptions;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -135,6 +136,16 @@ class RemadeTenantsTest extends ApiContract {
         admin.put(later, "").ok();
 
         keyed.patch(later, "{'tables':1}").fails(412, "tenant_changed");
+    }
+
+    @Test
+    @KnownBug("admins-retry-in-the-next-tenant")
+    void adminsRetryWithoutAnIdIsNotSavedInATenantThatReusesTheName() {
+        Http keyed = admin.with("Idempotency-Key", "upload");
+        keyed.post(table + "/replace", PRICES).ok();
+        makeAgain();
+
+        assertThat(keyed.post(table + "/replace", PRICES).status()).isNotEqualTo(200);
     }
 
     @Test

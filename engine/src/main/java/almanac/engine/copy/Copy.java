@@ -38,10 +38,7 @@ public final class Copy {
     /** That of its name in {@link Heads}. */
     final int tag;
 
-    /** Its page of {@link KeyCounts}, and its number there. */
-    final long[] counts;
-
-    final int number;
+    volatile KeyCounts.Cells cells;
 
     final Heat heat = new Heat();
 
@@ -97,8 +94,7 @@ public final class Copy {
         this.among = among;
         floors = among.floors;
         tag = among.heads.tagOf(PaddedName.of(name));
-        number = among.counts.takeNumber();
-        counts = among.counts.pageOf(number);
+        cells = among.counts.take();
     }
 
     /** Null unless it may answer a client of this node. Any thread. */

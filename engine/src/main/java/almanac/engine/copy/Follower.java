@@ -248,10 +248,9 @@ final class Follower {
         if (copy == null) {
             return null;
         }
-        // Keys count for the tenant that has the name when they are reported.
         if (isOfFormerTenant(copy)) {
             copy.withdraw();
-            copies.counts.discard(copy);
+            copies.counts.renew(copy);
         } else if (wanted == null) {
             copy.withdraw();
             copies.counts.report(copy);

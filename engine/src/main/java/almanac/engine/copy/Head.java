@@ -92,8 +92,8 @@ public final class Head {
             longName = name.length > PaddedName.BLOCK_BYTES ? name.nameBytes() : null;
             nameLength = (short) name.length;
         }
-        counts = copy.counts;
-        number = copy.number;
+        counts = copy.cells.page();
+        number = copy.cells.number();
         currentAsOfMillis = copy.currentAsOfMillis();
     }
 

@@ -16,10 +16,11 @@ final class HeldCopies {
     private final Map<TableName, Copy> copies = new ConcurrentHashMap<>();
     final Floors floors;
     final Heads heads;
-    final KeyCounts counts = new KeyCounts();
+    final KeyCounts counts;
 
     HeldCopies(Catalog catalog, Settings settings, FloorNotes notes) {
         floors = new Floors(catalog, settings, copies::get, notes);
+        counts = new KeyCounts(catalog);
         heads = new Heads(settings.seed());
     }
 

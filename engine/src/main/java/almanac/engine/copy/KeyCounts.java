@@ -1,5 +1,7 @@
 package almanac.engine.copy;
 
+import almanac.engine.catalog.Catalog;
+import almanac.engine.tenant.Tenant;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
@@ -26,15 +28,29 @@ public final class KeyCounts {
     /** Behind the stripes, a page has a word for each copy with the keys that are collected but not yet reported. */
     private static final int UNREPORTED = STRIPES * COPIES_PER_PAGE * WORDS_PER_CELL;
 
+    /**
+     * Where a copy's lookups are counted.
+     *
+     * @param revision when it was taken. Its keys count only for the tenant that had the name then
+     */
+    record Cells(long[] page, int number, long revision) {}
+
+    private record Retired(Copy copy, Cells cells) {}
+
+    private final Catalog catalog;
     private final List<long[]> pages = new ArrayList<>();
     private final Deque<Integer> free = new ArrayDeque<>();
     private int numbered;
 
-    /** Copies that have left in this round and in the last. A lookup that began before may still count for them. */
-    private List<Copy> leaving = new ArrayList<>();
+    /** Those that were given up in this round and in the last. A lookup that began before may still count in them. */
+    private List<Retired> leaving = new ArrayList<>();
 
-    private List<Copy> left = new ArrayList<>();
+    private List<Retired> left = new ArrayList<>();
     private volatile KeyUsage usage = (_, _, _) -> {};
+
+    KeyCounts(Catalog catalog) {
+        this.catalog = catalog;
+    }
 
     static int cell(int stripe, int number) {
         return WORDS_PER_CELL * (stripe * COPIES_PER_PAGE + (number & (COPIES_PER_PAGE - 1)));
@@ -54,73 +70,80 @@ public final class KeyCounts {
         usage = listener;
     }
 
-    int takeNumber() {
-        if (!free.isEmpty()) {
-            return free.pop();
-        }
-        if (numbered % COPIES_PER_PAGE == 0) {
+    Cells take() {
+        if (free.isEmpty() && numbered % COPIES_PER_PAGE == 0) {
             pages.add(new long[UNREPORTED + COPIES_PER_PAGE]);
         }
-        return numbered++;
-    }
-
-    long[] pageOf(int number) {
-        return pages.get(number / COPIES_PER_PAGE);
+        int number = free.isEmpty() ? numbered++ : free.pop();
+        return new Cells(pages.get(number / COPIES_PER_PAGE), number, catalog.revision());
     }
 
     void retire(Copy copy) {
-        leaving.add(copy);
+        leaving.add(new Retired(copy, copy.cells));
+    }
+
+    /** For a copy that is withdrawn because its name has passed to another tenant. */
+    void renew(Copy copy) {
+        retire(copy);
+        copy.cells = take();
     }
 
     void endRound() {
-        for (Copy copy : left) {
-            report(copy);
-            discard(copy);
-            free.push(copy.number);
+        for (Retired each : left) {
+            report(each.copy, each.cells);
+            clear(each.cells);
+            free.push(each.cells.number);
         }
         left = leaving;
         leaving = new ArrayList<>();
     }
 
-    /** Forgets what has not been reported, and the accounts. */
-    void discard(Copy copy) {
+    private static void clear(Cells cells) {
         for (int stripe = 0; stripe < STRIPES; stripe++) {
-            copy.counts[cell(stripe, copy.number)] = 0;
-            copy.counts[cell(stripe, copy.number) + 1] = 0;
+            cells.page[cell(stripe, cells.number)] = 0;
+            cells.page[cell(stripe, cells.number) + 1] = 0;
         }
-        CELLS.setVolatile(copy.counts, unreported(copy), 0L);
+        CELLS.setVolatile(cells.page, unreported(cells), 0L);
     }
 
     /** Moves what the stripes have counted to the copy. Any thread. */
     void collect(Copy copy) {
+        collect(copy, copy.cells);
+    }
+
+    private static void collect(Copy copy, Cells cells) {
         long sum = 0;
         for (int stripe = 0; stripe < STRIPES; stripe++) {
-            int cell = cell(stripe, copy.number);
-            sum += (long) CELLS.getOpaque(copy.counts, cell) == 0 ? 0 : (long) CELLS.getAndSet(copy.counts, cell, 0L);
+            int cell = cell(stripe, cells.number);
+            sum += (long) CELLS.getOpaque(cells.page, cell) == 0 ? 0 : (long) CELLS.getAndSet(cells.page, cell, 0L);
         }
         if (sum != 0) {
             long keys = sum << (Long.SIZE - KEY_BITS) >> (Long.SIZE - KEY_BITS);
             if (sum != keys) {
                 copy.count((int) ((sum - keys) >>> KEY_BITS), (int) Math.max(0, keys));
             }
-            var _ = (long) CELLS.getAndAdd(copy.counts, unreported(copy), keys);
+            var _ = (long) CELLS.getAndAdd(cells.page, unreported(cells), keys);
         }
     }
 
     /** Tells of all its keys so far. That costs far more than collecting them. Any thread. */
     void report(Copy copy) {
-        collect(copy);
+        report(copy, copy.cells);
+    }
+
+    private void report(Copy copy, Cells cells) {
+        collect(copy, cells);
         // Keys that were taken back after they were reported leave it below 0, and come off the next.
-        long keys = (long) CELLS.getVolatile(copy.counts, unreported(copy));
-        while (keys > 0 && !CELLS.compareAndSet(copy.counts, unreported(copy), keys, 0L)) {
-            keys = (long) CELLS.getVolatile(copy.counts, unreported(copy));
+        long keys = (long) CELLS.getVolatile(cells.page, unreported(cells));
+        while (keys > 0 && !CELLS.compareAndSet(cells.page, unreported(cells), keys, 0L)) {
+            keys = (long) CELLS.getVolatile(cells.page, unreported(cells));
         }
-        if (keys > 0) {
+        if (keys > 0 && !Tenant.isMadeAgainSince(catalog, copy.name.tenant(), cells.revision)) {
             usage.count(copy.name.tenant(), copy.name.table(), keys);
         }
     }
 
-    private static int unreported(Copy copy) {
-        return UNREPORTED + (copy.number & (COPIES_PER_PAGE - 1));
+    private static int unreported(Cells cells) {
+        return UNREPORTED + (cells.number & (COPIES_PER_PAGE - 1));
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param revokedMillis null also where an earlier release revoked it
  * @param seconds as in its {@link TokenOrder}
  * @param suspended true from a recovery or a forced start until the operator resumes it, since the map may predate its revocation
- * @param keepsIssued for a revoked manager, whether the tokens that it made stay. Null if 0.3.0 revoked it: they then stay for good
+ * @param keepsIssued for a revoked manager, whether the tokens that it made stay. Null if 0.3.0 revoked it: they then stay too
  */
 public record Token(
         Grant grant,
@@ -97,7 +97,7 @@ public record Token(
 
     /** A repeat may end the tokens that the first revocation kept, and changes nothing else. */
     Token revoke(long wallMillis, boolean keepIssued) {
-        if (revoked && !Boolean.TRUE.equals(keepsIssued)) {
+        if (revoked && (keepIssued || endsIssued() || grant.access() != Grant.Access.MANAGE)) {
             return this;
         }
         Boolean keeps = grant.access() == Grant.Access.MANAGE ? Boolean.valueOf(keepIssued) : null;

@@ -119,6 +119,7 @@ public final class UsageCounter implements KeyUsage {
     private final class Arrival {
         private final TableName table;
         private final LongSupplier bytesSoFar;
+        private final long revision = node.catalog().revision();
         private long counted;
 
         Arrival(TableName table, LongSupplier bytesSoFar) {
@@ -129,7 +130,9 @@ public final class UsageCounter implements KeyUsage {
         synchronized void catchUp() {
             long more = Math.max(0, bytesSoFar.getAsLong() - counted);
             counted += more;
-            count(table.tenant(), table.table(), Use.UPLOAD_BYTES, more);
+            if (!Tenant.isMadeAgainSince(node.catalog(), table.tenant(), revision)) {
+                count(table.tenant(), table.table(), Use.UPLOAD_BYTES, more);
+            }
         }
     }
 }

@@ -7,6 +7,8 @@ import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.admit.Charge;
+import almanac.engine.copy.Head;
+import almanac.engine.copy.KeyCounts;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Settings;
@@ -23,6 +25,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A name is used again, or given up, while a copy of what had it is behind. */
 class FormerTablesTest {
@@ -139,15 +143,43 @@ class FormerTablesTest {
             makeTenantAgain(scene);
             scene.outside.sleep(5000);
 
-            List<UsageLine> lines = scene.call(engine -> {
-                try (Charge charge = engine.budget().open(TENANT)) {
-                    return engine.usageListing()
-                            .list(new UsageListing.Question(Grant.ADMIN, true, 5, Use.KEYS), null, 10, charge)
-                            .page()
-                            .items();
-                }
-            });
-            assertThat(lines).extracting(UsageLine::table).isEmpty();
+            assertThat(usageByTable(scene)).extracting(UsageLine::table).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lookupAndUploadThatAreUnderWayCountForNoLaterTenant(boolean missesTheDeletion) {
+        Scene.largeForADay(scene -> {
+            Machine holder = withOldRows(scene);
+            Head head = holder.engine.copies().get(TABLE).head();
+            Runnable endUpload = holder.engine.usage().countUpload(TABLE, () -> 100);
+            if (missesTheDeletion) {
+                scene.isolate(holder);
+            }
+            String token = makeTenantAgain(scene);
+            scene.replace("", file(40, "new"));
+            scene.reconnect(holder);
+            awaitToken(scene, holder, token);
+
+            KeyCounts.add(head, 0, 7);
+            endUpload.run();
+            scene.outside.sleep(5000);
+
+            assertThat(usageByTable(scene)).allMatch(line -> line.of(Use.KEYS) + line.of(Use.UPLOAD_BYTES) == 0);
+            awaitValue(scene, holder, "new");
+            assertThat(usageByTable(scene)).anyMatch(line -> line.of(Use.KEYS) > 0);
+        });
+    }
+
+    private static List<UsageLine> usageByTable(Scene scene) {
+        return scene.call(engine -> {
+            try (Charge charge = engine.budget().open(TENANT)) {
+                return engine.usageListing()
+                        .list(new UsageListing.Question(Grant.ADMIN, true, 5, Use.KEYS), null, 10, charge)
+                        .page()
+                        .items();
+            }
         });
     }
 

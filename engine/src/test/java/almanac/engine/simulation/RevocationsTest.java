@@ -342,7 +342,7 @@ class RevocationsTest {
     }
 
     @Test
-    void tokensOfAManagerThatAnEarlierReleaseRevokedStay() {
+    void tokensOfAManagerThatAnEarlierReleaseRevokedStayUntilItIsRevokedAgain() {
         Scene.small(scene -> {
             Grant manager = manager(scene);
             Tokens.Issued made = make(scene, manager, "key", null);
@@ -353,10 +353,13 @@ class RevocationsTest {
                         new Transaction().replace(catalog.read(Token.FAMILY, manager.token()), asItWasStored));
             });
 
-            revoke(scene, manager.token(), false);
+            revoke(scene, manager.token(), true);
             scene.outside.sleep(5000);
-
             assertThat(scene.cluster.machines).allMatch(machine -> works(machine, made));
+
+            revoke(scene, manager.token(), false);
+
+            assertThat(scene.cluster.machines).noneMatch(machine -> works(machine, made));
         });
     }
 
