@@ -38,7 +38,7 @@ Deleting is still by inference: what no point names goes. What has changed is th
 
 - An interrupted backup, or one that lost its lock, starts over. Before, the next one reused its copies.
 - A backup reads the newest point whole, to learn the names that it may share. If any point's header can't be read, it shares nothing.
-- A point of a writer that was killed can arrive late and lack its objects. It was never reported as complete, and `recover` refuses it. Skipping it in silence was rejected, since a folder that has lost `objects/` looks the same, and would yield an old point.
+- A point of a writer that was killed can arrive late and lack its objects. It was never reported as complete, and `recover` refuses it. Skipping it in silence was rejected, since a folder that has lost `objects/` looks the same, and would yield an old point. It is now skipped where [a note](bugs/late-backup-point.md) tells the two apart.
 - A follower that tidies a full target goes by the newest *confirmed* point. At first it trusted any whose files were there, and a tester [lost every backup that way](bugs/late-point-replaces-the-only-backup.md).
 - The full backup into which a follower merges a step has a name that follows from the step. So it is [not deleted while its point is the newest](bugs/merged-backup-reuses-its-name.md), even if it rots.
 

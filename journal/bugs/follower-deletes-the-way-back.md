@@ -17,12 +17,12 @@ Each hour keeps one point, and that was the new full backup.
 
 ## Fix
 
-The last point in an earlier format stays as long as its hour does.
+The last point of each earlier level stays as long as its hour does. At first only the newest of those stayed, and a tester found that two upgrades within an hour deleted the oldest.
 
 ## Cost
 
-One more point for `--keep` hours after an upgrade. Each tidying reads two more headers for each chain.
+One more point for `--keep` hours after each upgrade. Each tidying reads two more headers for each chain.
 
 ## Test
 
-`UpkeepTest.lastPointOfTheEarlierReleaseStaysAsLongAsItsHour`.
+`UpkeepTest.lastPointOfEachEarlierLevelStaysAsLongAsItsHour`, which failed before each fix.

@@ -16,6 +16,8 @@ import almanac.server.backup.Follower;
 import almanac.server.backup.Recovery;
 import almanac.server.backup.Tally;
 import almanac.server.backup.Target;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.SecretFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,6 +42,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -147,7 +151,7 @@ class BackupTargetTest {
             table.replace(file("second"));
             awaitPoint();
             bucket.copy("prod/", "stopped/");
-            bucket.change("stopped/lock", _ -> null);
+            bucket.unlock("stopped");
             int room = bucket.keys("prod/objects/").size();
             bucket.beforeEachCall(call -> {
                 String objects = call.caller() + "/objects/";
@@ -181,7 +185,7 @@ class BackupTargetTest {
             follower.cancel(true);
             bucket.copy("prod/", "full/");
             bucket.copy("second/", "full/");
-            bucket.change("full/lock", _ -> null);
+            bucket.unlock("full");
             String passed = first.replace("prod/", "full/");
             assertThat(bucket.keys(passed)).isNotEmpty();
             bucket.beforeEachCall(call -> {
@@ -266,6 +270,126 @@ class BackupTargetTest {
         }
     }
 
+    @Test
+    void pointThatArrivesAfterItsObjectsWereGivenUpIsPassedOver() throws Exception {
+        try (FakeBucket bucket = new FakeBucket(true)) {
+            assertThat(backUp(bucket, "roomy", "any")).isTrue();
+            bucket.copy("roomy/", "full/");
+            table.replace(file("second"));
+            assertThat(backUp(bucket, "killed", "any")).isTrue();
+            String late = newest(bucket.keys("killed/"), "\\.backup$");
+            for (String prefix : List.of("roomy/", "full/")) {
+                String good = newest(bucket.keys(prefix), "\\.backup$");
+                int room = bucket.keys(prefix + "objects/").size();
+                bucket.copy("killed/objects/", prefix + "objects/");
+                bucket.beforeEachCall(call -> {
+                    boolean isFull = prefix.equals("full/")
+                            && bucket.keys(prefix + "objects/").size() > room;
+                    if (call.method().equals("PUT") && (isFull || call.key().endsWith("/lock"))) {
+                        throw new IllegalStateException("refused");
+                    }
+                });
+                assertThat(backUp(bucket, prefix, "next")).isFalse();
+
+                bucket.copy(late, late.replace("killed/", prefix));
+
+                try (Target target = bucket.target(prefix, "any")) {
+                    assertThat(Recovery.of(target).verify(new Tally()).file()).endsWith(good);
+                }
+            }
+        }
+    }
+
+    /** The deletion lands between a renewal's read and its write, which a server without conditions then takes. */
+    @Test
+    void lateDeletionOfTheLockLetsNoOtherBackupAtTheFilesOfOneThatRuns() throws Exception {
+        try (FakeBucket bucket = new FakeBucket(false)) {
+            assertThat(backUp(bucket, "prod", "first")).isTrue();
+            table.replace(file("second"));
+            AtomicBoolean hasCopied = new AtomicBoolean();
+            AtomicBoolean hasLooked = new AtomicBoolean();
+            CompletableFuture<Void> renewing = new CompletableFuture<>();
+            CompletableFuture<Void> looked = new CompletableFuture<>();
+            CompletableFuture<Void> ended = new CompletableFuture<>();
+            List<String> doomed = new CopyOnWriteArrayList<>();
+            bucket.beforeEachCall(call -> {
+                if (call.caller().equals("third")) {
+                    if (hasLooked.get()) {
+                        looked.complete(null);
+                    }
+                    hasLooked.compareAndSet(false, call.key().equals("prod/lock"));
+                    if (doomed.addAll(call.deleted())) {
+                        throw new IllegalStateException("on its way");
+                    }
+                } else if (call.method().equals("HEAD")
+                        && bucket.keys("prod/objects/").contains(call.key())) {
+                    hasCopied.set(true);
+                    ended.join();
+                } else if (call.method().equals("PUT")
+                        && call.key().equals("prod/lock")
+                        && hasCopied.get()
+                        && !renewing.isDone()) {
+                    bucket.change(call.key(), _ -> null);
+                    renewing.complete(null);
+                    looked.join();
+                }
+            });
+            Future<Boolean> second = threads.submit(() -> backUp(bucket, "prod", "second"));
+            try {
+                // One that has lost its lock renews nothing.
+                renewing.completeOnTimeout(null, 1, TimeUnit.MINUTES).join();
+                assertThat(backUp(bucket, "prod", "third")).isFalse();
+            } finally {
+                looked.complete(null);
+                ended.complete(null);
+            }
+            assertThat(second.get()).isTrue();
+
+            doomed.forEach(key -> bucket.change(key, _ -> null));
+
+            verify(() -> bucket.target("prod", "any"));
+        }
+    }
+
+    @Test
+    void backupLeavesThePartsOfOneThatStartedWhileItStalled() throws Exception {
+        try (FakeBucket bucket = new FakeBucket(true)) {
+            bucket.beforeEachCall(call -> {
+                if (call.query().startsWith("uploads")) {
+                    bucket.beginUpload("prod/20270105T120000.000Z.backup");
+                }
+                if (!bucket.openUploads().isEmpty() || !bucket.keys("prod/lock").isEmpty()) {
+                    bucket.change("prod/lock", _ -> new FakeBucket.File(new UUID(0, 0) + " 0"));
+                }
+            });
+
+            assertThat(backUp(bucket, "prod", "stalled")).isFalse();
+
+            assertThat(bucket.openUploads()).hasSize(1);
+        }
+    }
+
+    @Test
+    void followerThatIsTurnedAwayByItsBucketOrItsClusterEnds() throws Exception {
+        Path elsewhere = Files.createDirectory(home.resolve("elsewhere"));
+        for (String file : List.of("cluster.json", "cluster.secret", "admin.token")) {
+            Files.copy(home.resolve("prod").resolve(file), elsewhere.resolve(file));
+        }
+        try (FakeBucket bucket = new FakeBucket(true)) {
+            Future<?> follower = follow(() -> bucket.target("prod", "expiring"));
+            Future<?> stranger = tryToFollow(
+                    ClusterConfig.read(elsewhere.resolve("cluster.json")), () -> Target.of(home.resolve("saved")), 24);
+            Installation.await("it follows", () -> begun.stream().anyMatch(file -> file.startsWith(home.toString())));
+
+            bucket.revoke("expiring");
+            new SecretFile(elsewhere.resolve("cluster.secret")).set(SecretFile.random());
+
+            Installation.await("both end", () -> follower.isDone() && stranger.isDone());
+            assertThatThrownBy(follower::get).hasMessageContainingAll("can save nothing more", "ExpiredToken");
+            assertThatThrownBy(stranger::get).hasMessageContainingAll("can save nothing more", "cluster.secret");
+        }
+    }
+
     /** Adds what a writer sends to "killed" to "prod", without its note. Returns its objects, whose deletion may be on its way. */
     private static List<String> addLatePoint(FakeBucket bucket, Callable<Boolean> write) throws Exception {
         assertThat(write.call()).isTrue();
@@ -276,7 +400,7 @@ class BackupTargetTest {
                 .findFirst()
                 .orElseThrow();
         bucket.copy(point, point.replace("killed/", "prod/"));
-        bucket.change("prod/lock", _ -> null);
+        bucket.unlock("prod");
         return bucket.keys("prod/objects/").stream()
                 .filter(key -> !before.contains(key))
                 .toList();
@@ -341,7 +465,7 @@ class BackupTargetTest {
                 Installation.signal(signal, backup.toHandle());
                 backup.waitFor();
                 writes.removeIf(write -> write.cancel(false));
-                bucket.change("prod/lock", _ -> null);
+                bucket.unlock("prod");
                 if (signal.equals("-KILL")) {
                     almanac.ok(bucket.environment("next"), command);
                 }
@@ -422,7 +546,7 @@ class BackupTargetTest {
             bucket.beforeEachCall(call -> {
                 AtomicInteger count = calls.computeIfAbsent(call.caller(), _ -> new AtomicInteger());
                 // The lock is renewed by the clock, so its calls have no fixed place.
-                int place = call.key().endsWith("/lock") ? count.get() : count.incrementAndGet();
+                int place = call.key().contains("/lock") ? count.get() : count.incrementAndGet();
                 if (call.caller().startsWith("stall")
                         && place >= Integer.parseInt(call.caller().substring(5))) {
                     settled.add(call.caller());
@@ -497,10 +621,14 @@ class BackupTargetTest {
     }
 
     private Future<?> tryToFollow(Supplier<Target> into, int hours) {
+        return tryToFollow(cluster.config(), into, hours);
+    }
+
+    private Future<?> tryToFollow(ClusterConfig config, Supplier<Target> into, int hours) {
         begun.clear();
         return threads.submit(() -> {
             try (Target target = into.get()) {
-                Follower.follow(cluster.config(), target, hours, new Tally(), new Follower.Listener() {
+                Follower.follow(config, target, hours, new Tally(), new Follower.Listener() {
                     @Override
                     public void began(Backup.Result first) {
                         begun.add(first.file());

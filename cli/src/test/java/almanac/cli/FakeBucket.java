@@ -12,11 +12,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -30,7 +33,7 @@ final class FakeBucket implements AutoCloseable {
     private static final String BUCKET = "/backups";
 
     /** @param caller the id of its key */
-    record Call(String caller, String method, String key, String body) {
+    record Call(String caller, String method, String key, String query, String body) {
         /** The keys that it deletes. */
         List<String> deleted() {
             return method.equals("POST") && key.isEmpty()
@@ -57,6 +60,8 @@ final class FakeBucket implements AutoCloseable {
     /** The parts of each open upload, by its id, which is its key. */
     private final NavigableMap<String, NavigableMap<Integer, String>> uploads = new TreeMap<>();
 
+    private final Set<String> unlisted = new HashSet<>();
+    private final Set<String> revoked = ConcurrentHashMap.newKeySet();
     private final HttpServer server;
     private final boolean heedsConditions;
     private volatile Consumer<Call> gate = _ -> {};
@@ -83,6 +88,10 @@ final class FakeBucket implements AutoCloseable {
                 "not-a-secret");
     }
 
+    void revoke(String caller) {
+        revoked.add(caller);
+    }
+
     void beforeEachCall(Consumer<Call> action) {
         gate = action;
     }
@@ -93,6 +102,16 @@ final class FakeBucket implements AutoCloseable {
 
     synchronized void beginUpload(String key) {
         uploads.put(key, new TreeMap<>());
+    }
+
+    /** MinIO then lists the uploads that are open only by their whole keys. */
+    synchronized void restart() {
+        unlisted.addAll(uploads.keySet());
+    }
+
+    /** Spares the next writer the wait for a dead one. */
+    synchronized void unlock(String prefix) {
+        keys(prefix + "/lock").forEach(files::remove);
     }
 
     synchronized List<String> openUploads() {
@@ -121,9 +140,10 @@ final class FakeBucket implements AutoCloseable {
                     headers.getFirst("Authorization").split("Credential=|/", -1)[1],
                     exchange.getRequestMethod(),
                     exchange.getRequestURI().getPath().replaceFirst(BUCKET + "/?", ""),
+                    String.valueOf(exchange.getRequestURI().getQuery()),
                     "aws-chunked".equals(headers.getFirst("Content-Encoding")) ? unframed(body) : body);
             gate.accept(call);
-            Reply reply = apply(call, exchange);
+            Reply reply = revoked.contains(call.caller()) ? Reply.error(400, "ExpiredToken") : apply(call, exchange);
             byte[] bytes = reply.body().getBytes(ISO_8859_1);
             if (call.method().equals("HEAD") || bytes.length == 0) {
                 exchange.getResponseHeaders().set("Content-Length", Integer.toString(bytes.length));
@@ -179,7 +199,10 @@ final class FakeBucket implements AutoCloseable {
             return new Reply(
                     200,
                     uploads.keySet().stream()
-                            .filter(key -> key.startsWith(query.get("prefix")))
+                            // As on MinIO.
+                            .filter(key -> query.getOrDefault("prefix", "").isEmpty()
+                                    ? !unlisted.contains(key)
+                                    : key.equals(query.get("prefix")))
                             .map(key -> "<Upload><Key>%s</Key><UploadId>%s</UploadId></Upload>".formatted(key, key))
                             .collect(Collectors.joining(
                                     "", "<ListMultipartUploadsResult>", "</ListMultipartUploadsResult>")));

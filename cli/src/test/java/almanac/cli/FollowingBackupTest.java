@@ -13,6 +13,7 @@ import almanac.client.Table;
 import almanac.server.backup.Recovery;
 import almanac.server.backup.Target;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.PrivateAuthority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -137,6 +138,27 @@ class FollowingBackupTest {
                 return Recovery.of(saved).settings().equals(Map.of("on_clash", "refuse"));
             }
         });
+    }
+
+    @Test
+    void followerGoesOnAfterTlsIsTurnedOnAndAfterTheAuthorityChanges() throws Exception {
+        follow(Map.of(), "saved");
+        ClusterConfig plain = clusters.getFirst().config();
+        ClusterConfig secure = new ClusterConfig(plain.folder(), plain.nodes(), Map.of(ClusterConfig.TLS, "true"));
+        for (int authority = 0; authority < 2; authority++) {
+            secure.write();
+            PrivateAuthority.renew(secure);
+            // This only saves time: a round that begins with the old files goes on trying for a minute.
+            Thread.sleep(2500);
+            clusters.getFirst().down();
+            clusters.set(0, LocalCluster.open(plain.folder()));
+            clusters.getFirst().up();
+
+            String tenant = "under-authority-" + authority;
+            almanac.ok("tenant create --dir lost " + tenant);
+
+            Installation.await("the backup has the tenant", () -> folderHolds(tenant));
+        }
     }
 
     @Test

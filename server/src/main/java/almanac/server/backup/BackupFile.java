@@ -145,8 +145,9 @@ final class BackupFile {
             return header;
         }
 
-        boolean isOfEarlierRelease() {
-            return format < Levels.OWN.highest();
+        /** The lowest that a release must speak to read it. */
+        int level() {
+            return format;
         }
 
         String location() {

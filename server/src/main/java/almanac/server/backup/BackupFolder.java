@@ -1,5 +1,7 @@
 package almanac.server.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.keyed.FileRef;
 import almanac.server.s3.Bucket;
@@ -16,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -34,6 +37,7 @@ import org.slf4j.LoggerFactory;
  * 20270105T120000.000Z-ID-LINE-rescued.backup the last state of damaged tables: see {@link Rescues}
  * objects/                                   a {@link Copy} of each data file and large run
  * generations/                               an empty note of each {@link Generation} that is confirmed
+ * generations/abandoned-ID                   the names of copies that were deleted without having been confirmed
  * recovered-at-VERSION                       an empty note of each recovery from this folder
  * </pre>
  */
@@ -49,6 +53,7 @@ record BackupFolder(Vault vault) {
 
     private static final Logger LOG = LoggerFactory.getLogger(BackupFolder.class);
     private static final Pattern NOTE = Pattern.compile(GENERATIONS + Copy.GENERATION);
+    private static final String ABANDONED = GENERATIONS + "abandoned-";
     private static final String RECOVERED = "recovered-at-";
 
     static BackupException damaged(String file) {
@@ -120,9 +125,9 @@ record BackupFolder(Vault vault) {
         }
     }
 
-    boolean isOfEarlierRelease(String name) throws IOException {
+    int levelOf(String name) throws IOException {
         try (BackupFile.Reader reader = open(name)) {
-            return reader.isOfEarlierRelease();
+            return reader.level();
         }
     }
 
@@ -170,7 +175,7 @@ record BackupFolder(Vault vault) {
             }
         }
         deleteNow(List.copyOf(going));
-        deleteNow(beside(settled, needed));
+        deleteCopies(beside(settled, needed));
     }
 
     /** Takes the lock, once it has made what room it can. */
@@ -196,7 +201,7 @@ record BackupFolder(Vault vault) {
         } catch (Bucket.Archived _) {
             return;
         }
-        deleteNow(List.copyOf(strays));
+        deleteCopies(List.copyOf(strays));
     }
 
     /** Another writer may have sent their deletion, so a point that names one can't stand in for an earlier one. */
@@ -226,6 +231,52 @@ record BackupFolder(Vault vault) {
         return settled.stream()
                 .filter(name -> !needed.contains(name) && !notes.contains(name))
                 .toList();
+    }
+
+    /**
+     * The point that names an unconfirmed copy may still arrive. A note tells it from one whose folder was copied in part. A full
+     * target may take that note only afterwards.
+     */
+    void deleteCopies(List<String> names) throws IOException {
+        Set<String> abandoned = names.isEmpty() ? Set.of() : unconfirmedAmong(names);
+        boolean isNoted = abandoned.isEmpty() || noteAbandoned(abandoned);
+        deleteNow(names);
+        if (!isNoted && !noteAbandoned(abandoned)) {
+            LOG.warn("{} took no note that an interrupted backup's files were deleted", locate(""));
+        }
+    }
+
+    private boolean noteAbandoned(Set<String> copies) {
+        try {
+            Path draft = vault.draft();
+            try {
+                vault.publish(Files.write(draft, copies), ABANDONED + UUID.randomUUID());
+                return true;
+            } finally {
+                Files.deleteIfExists(draft);
+            }
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** Whether the point arrived after another writer had given its copies up. It was then never reported as complete. */
+    boolean cameTooLate(String file) throws IOException {
+        List<String> notes = vault.list(GENERATIONS).stream()
+                .filter(name -> name.startsWith(ABANDONED))
+                .toList();
+        if (notes.isEmpty()) {
+            return false;
+        }
+        Set<String> doubtful = unconfirmedAmong(objectsIfSound(file).orElse(Set.of()));
+        for (String note : doubtful.isEmpty() ? List.<String>of() : notes) {
+            try (InputStream in = vault.read(note)) {
+                if (new String(in.readAllBytes(), UTF_8).lines().anyMatch(doubtful::contains)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     void deleteNow(List<String> names) throws IOException {

@@ -1,120 +1,98 @@
 package almanac.server.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import almanac.server.s3.Bucket;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A file that its holder keeps changing, and that another writer takes once it stands still. Its writes are conditional.
- * Some servers ignore conditions, so a holder also counts the lock as lost once it may have stood still for long enough.
+ * Keeps all writers but one out of a prefix. A writer takes a {@link Lease} on a file in {@code locks/}, under a name that is used
+ * once. Then it lists the others, and goes on only if each is gone or stands still. Of two writers, the later therefore sees the
+ * earlier. That needs no conditional write, and a request that arrives late touches only a lease that is over.
+ *
+ * <p>It first takes a lease on the file {@code lock} as well, which is all that releases up to 0.4.0 look at. Where the server heeds
+ * conditions, that also picks one of two that start together.
  */
 final class BucketLock implements Closeable {
-    private static final Logger LOG = LoggerFactory.getLogger(BucketLock.class);
-    private static final String NAME = "lock";
-    private static final long RENEW_SECONDS = 2;
-    private static final int STILL_SECONDS = 7;
+    private static final String SHARED = "lock";
+    private static final String LOCKS = "locks/";
+    private static final String OWN = LOCKS + "backup-";
+    private static final String ID = "[0-9a-f-]{36}";
+
+    private record Held(Lease shared, Lease own) {}
 
     private final Bucket bucket;
     private final String writer = UUID.randomUUID().toString();
-    private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("bucket-lock").daemon().factory());
+    private final ScheduledThreadPoolExecutor renewals = new ScheduledThreadPoolExecutor(
+            2, Thread.ofPlatform().name("bucket-lock").daemon().factory());
 
-    /** One unbroken time of holding the lock. */
-    private static final class Lease {
-        private long renewedAtNanos;
-        private boolean isLost;
+    /** Those that were taken since the last release. For the thread that takes and releases. */
+    private final List<Lease> leases = new ArrayList<>();
 
-        Lease(long startNanos) {
-            renewedAtNanos = startNanos;
-        }
+    private volatile @Nullable Held held;
 
-        synchronized boolean holds() {
-            isLost |= System.nanoTime() - renewedAtNanos >= TimeUnit.SECONDS.toNanos(STILL_SECONDS);
-            return !isLost;
-        }
-
-        synchronized void renew(long startNanos) {
-            if (holds()) {
-                renewedAtNanos = startNanos;
-            }
-        }
-
-        synchronized void lose() {
-            isLost = true;
-        }
-    }
-
-    private volatile @Nullable Lease lease;
-
-    /** Another writer's lock that was seen to stand still. */
-    private volatile Optional<Bucket.Text> stale = Optional.empty();
+    /** Other writers' files that were seen to stand still. */
+    private volatile Map<String, Bucket.Text> stale = Map.of();
 
     BucketLock(Bucket bucket) {
         this.bucket = bucket;
-        var _ = renewals.scheduleWithFixedDelay(this::renew, RENEW_SECONDS, RENEW_SECONDS, TimeUnit.SECONDS);
+        renewals.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
-    /** Returns the file once it is missing, this writer's own, or has stood still. It writes nothing. */
-    Optional<Bucket.Text> awaitFree() throws IOException {
-        Optional<Bucket.Text> found = bucket.readText(NAME);
-        // An empty one came with a copy of a folder on a disk.
-        if (found.filter(lock -> !lock.text().matches("([0-9a-f-]{36} -?[0-9]+)?"))
-                .isPresent()) {
-            throw new BackupException(
-                    bucket.locate(NAME) + " is another program's file. Give the backups a prefix of their own");
+    /** It writes nothing. A holder needn't look, since whoever else has a file is only trying. */
+    void requireNoOtherHolder() throws IOException {
+        if (!isHeld()) {
+            var _ = awaitFree();
         }
-        if (found.isEmpty() || isOwn(found) || found.equals(stale)) {
-            return found;
-        }
-        for (int second = 0; second < STILL_SECONDS; second++) {
-            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
-            if (!bucket.readText(NAME).equals(found)) {
-                throw BackupFolder.busy(bucket.locate(""));
-            }
-        }
-        stale = found;
-        return found;
     }
 
     void take() throws IOException {
-        Optional<Bucket.Text> found = awaitFree();
-        long startNanos = System.nanoTime();
-        // A write that was sent twice is refused for its own effect.
-        if (!write(found) && !isOwn(bucket.readText(NAME))) {
-            throw BackupFolder.busy(bucket.locate(""));
+        release();
+        try {
+            Lease shared = lease(SHARED, Optional.ofNullable(awaitFree().get(SHARED)));
+            Lease own = lease(OWN + UUID.randomUUID(), Optional.empty());
+            bucket.delete(awaitFree().keySet().stream()
+                    .filter(name -> !name.equals(SHARED) && !name.equals(own.name()))
+                    .toList());
+            held = new Held(shared, own);
+        } catch (IOException | RuntimeException e) {
+            try (Closeable _ = this::release) {
+                throw e;
+            }
         }
-        lease = new Lease(startNanos);
     }
 
     /** Whether it has been held throughout since it was last taken. */
     boolean isHeld() throws IOException {
-        Lease held = lease;
-        return held != null && read(held).isPresent();
+        Held now = held;
+        return now != null && now.shared().isHeld() && now.own().isHeld();
     }
 
-    /** It waits for a renewal that is under way, which would bring the file back. */
     void release() throws IOException {
-        synchronized (renewals) {
-            try {
-                if (isHeld()) {
-                    bucket.delete(List.of(NAME));
-                }
-            } finally {
-                lease = null;
+        held = null;
+        List<Lease> ending = List.copyOf(leases);
+        leases.clear();
+        List<String> files = new ArrayList<>();
+        for (Lease lease : ending) {
+            if (lease.end() || !lease.name().equals(SHARED)) {
+                files.add(lease.name());
             }
+        }
+        if (files.contains(SHARED) && !isOwn(read(List.of(SHARED)).get(SHARED))) {
+            files.remove(SHARED);
+        }
+        if (!files.isEmpty()) {
+            bucket.delete(files);
         }
     }
 
@@ -123,36 +101,50 @@ final class BucketLock implements Closeable {
         renewals.close();
     }
 
-    private void renew() {
-        synchronized (renewals) {
-            Lease held = lease;
-            try {
-                Optional<Bucket.Text> own = held == null ? Optional.empty() : read(held);
-                long startNanos = System.nanoTime();
-                if (held != null && own.isPresent() && write(own)) {
-                    held.renew(startNanos);
-                }
-            } catch (IOException | RuntimeException e) {
-                // The writer meets the same failure, and tells of it.
-                LOG.debug("the lock was not renewed", e);
+    private Lease lease(String name, Optional<Bucket.Text> found) throws IOException {
+        leases.add(Lease.take(bucket, name, found, writer, renewals));
+        return leases.getLast();
+    }
+
+    /** Returns the files, once each is this writer's or has stood still. Throws as soon as another changes. */
+    private Map<String, Bucket.Text> awaitFree() throws IOException {
+        List<String> names = new ArrayList<>(List.of(SHARED));
+        bucket.list(LOCKS).keySet().stream()
+                .filter(name -> name.matches(OWN + ID))
+                .forEach(names::add);
+        Map<String, Bucket.Text> found = read(names);
+        // An empty one came with a copy of a folder on a disk.
+        if (found.containsKey(SHARED) && !found.get(SHARED).text().matches("(" + ID + " -?[0-9]+)?")) {
+            throw new BackupException(
+                    bucket.locate(SHARED) + " is another program's file. Give the backups a prefix of their own");
+        }
+        Map<String, Bucket.Text> watched = new HashMap<>(found);
+        watched.entrySet()
+                .removeIf(file -> isOwn(file.getValue()) || file.getValue().equals(stale.get(file.getKey())));
+        long endNanos = System.nanoTime() + Lease.STILL.toNanos();
+        for (boolean isOver = false; !isOver && !watched.isEmpty(); ) {
+            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+            isOver = System.nanoTime() - endNanos >= 0;
+            Map<String, Bucket.Text> now = read(watched.keySet());
+            if (!watched.entrySet().containsAll(now.entrySet())) {
+                throw BackupFolder.busy(bucket.locate(""));
             }
+            watched.keySet().stream().filter(name -> !now.containsKey(name)).forEach(found::remove);
+            watched = now;
         }
+        stale = Map.copyOf(found);
+        return found;
     }
 
-    /** Empty unless the lease holds. */
-    private Optional<Bucket.Text> read(Lease held) throws IOException {
-        Optional<Bucket.Text> found = held.holds() ? bucket.readText(NAME) : Optional.empty();
-        if (!isOwn(found)) {
-            held.lose();
+    private Map<String, Bucket.Text> read(Collection<String> names) throws IOException {
+        Map<String, Bucket.Text> found = new HashMap<>();
+        for (String name : names) {
+            bucket.readText(name).ifPresent(file -> found.put(name, file));
         }
-        return found.filter(_ -> held.holds());
+        return found;
     }
 
-    private boolean write(Optional<Bucket.Text> found) throws IOException {
-        return bucket.replace(NAME, found, (writer + " " + System.nanoTime()).getBytes(UTF_8));
-    }
-
-    private boolean isOwn(Optional<Bucket.Text> found) {
-        return found.filter(lock -> lock.text().startsWith(writer)).isPresent();
+    private boolean isOwn(Bucket.@Nullable Text file) {
+        return file != null && Lease.isBy(writer, file);
     }
 }

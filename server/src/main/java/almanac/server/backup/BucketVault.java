@@ -11,14 +11,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A prefix in a bucket. */
 final class BucketVault implements Vault {
-
-    private static final Logger LOG = LoggerFactory.getLogger(BucketVault.class);
-
     private final Bucket bucket;
     private final BucketLock lock;
     private final Drafts drafts;
@@ -36,13 +31,11 @@ final class BucketVault implements Vault {
 
     @Override
     public void lock() throws IOException {
+        // Listed before the look at the lock, so that none is of a writer that starts meanwhile.
+        List<Bucket.Upload> open = bucket.openUploads(BackupFolder::isOwn);
         requireNoOtherWriter();
-        try {
-            // First, since they may be what fills the bucket.
-            bucket.abortUploads(BackupFolder::isOwn);
-        } catch (IOException e) {
-            LOG.warn("Any parts that an interrupted backup sent stay in the bucket: {}", e.getMessage());
-        }
+        // They may be what fills the bucket, and keeps the lock from being taken.
+        bucket.giveUp(open);
         lock.take();
         drafts.deleteOthers();
     }
@@ -54,7 +47,7 @@ final class BucketVault implements Vault {
 
     @Override
     public void requireNoOtherWriter() throws IOException {
-        lock.awaitFree();
+        lock.requireNoOtherHolder();
     }
 
     @Override

@@ -80,11 +80,11 @@ final class Copier {
     private record Read(SavedTable table, List<FileRef> smallFiles) {}
 
     private final BackupFolder folder;
-    private final ObjectStore store;
-    private final StoredFiles files;
     private final Tally tally;
     private final Audit audit;
     private final Set<String> used = ConcurrentHashMap.newKeySet();
+    private ObjectStore store;
+    private StoredFiles files;
     private Generation generation = new Generation();
 
     /** The copies of the last point that arrived under the lock. A full target may have refused the note of that. */
@@ -100,9 +100,13 @@ final class Copier {
     Copier(BackupFolder folder, ObjectStore store, Audit audit, Tally tally) {
         this.audit = audit;
         this.folder = folder;
-        this.store = store;
-        this.files = new StoredFiles(store);
         this.tally = tally;
+        readFrom(store);
+    }
+
+    void readFrom(ObjectStore connected) {
+        store = connected;
+        files = new StoredFiles(connected);
     }
 
     /** Takes the lock. Copies that were made without it, or before it was lost, may be deleted at any time. */
@@ -204,7 +208,7 @@ final class Copier {
                 objects.stream().filter(name -> !used.contains(name)).toList();
         unused.forEach(audit::forget);
         generation.forget(unused);
-        folder.deleteNow(unused);
+        folder.deleteCopies(unused);
     }
 
     private Copied copy(Order order, Function<String, List<Copy>> shared, Set<String> damaged, Path draft)

@@ -1,20 +1,20 @@
 package almanac.server.backup;
 
 import almanac.engine.catalog.LastBackup;
-import almanac.engine.port.ObjectStore;
 import almanac.server.config.ClusterConfig;
+import almanac.server.identity.Rebuff;
 import almanac.server.identity.Refusal;
-import almanac.server.net.PeerNetwork;
-import almanac.server.node.OperatorMap;
-import almanac.server.s3.ObjectStores;
-import almanac.server.store.ClosableObjectStore;
+import almanac.server.s3.Bucket;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +49,8 @@ public final class Follower {
         void caughtUp();
     }
 
-    private final ClusterConfig cluster;
+    private final Source source;
     private final BackupFolder folder;
-    private final OperatorMap map;
     private final Audit audit;
     private final Copier copier;
     private final Tally tally;
@@ -65,38 +64,28 @@ public final class Follower {
     /** Files of abandoned chains that can't be read, and so would keep a recovery from knowing which point is the newest. */
     private final Set<String> unreadable = new HashSet<>();
 
-    private Follower(
-            ClusterConfig cluster,
-            BackupFolder folder,
-            OperatorMap map,
-            ObjectStore store,
-            Tally tally,
-            int hours,
-            Listener listener) {
-        this.cluster = cluster;
+    private Follower(Source source, BackupFolder folder, Tally tally, int hours, Listener listener) {
+        this.source = source;
         this.folder = folder;
-        this.map = map;
         this.audit = new Audit(folder);
-        this.copier = new Copier(folder, store, audit, tally);
+        this.copier = new Copier(folder, source.store(), audit, tally);
         this.tally = tally;
         this.upkeep = new Upkeep(folder, copier, audit, hours);
         this.listener = listener;
     }
 
-    /** Goes on until it is interrupted. It fails only before its first point, or once the cluster has left this release's levels. */
+    /** Goes on until it is interrupted. It fails only before its first point, or once it is turned away: see {@link Patience}. */
     public static void follow(ClusterConfig cluster, Target into, int hours, Tally tally, Listener listener)
             throws IOException, InterruptedException {
         BackupFolder folder = into.toWrite();
-        PeerNetwork network = PeerNetwork.forOperator(cluster);
         try (Closeable _ = folder.vault()::unlock;
-                OperatorMap map = new OperatorMap(cluster, network);
-                ClosableObjectStore store = ObjectStores.openMarked(cluster, network)) {
-            map.followMembers(store::learn);
-            new Follower(cluster, folder, map, store, tally, hours, listener).run();
+                Source source = new Source(cluster)) {
+            new Follower(source, folder, tally, hours, listener).run();
         }
     }
 
     private void run() throws IOException, InterruptedException {
+        Patience patience = new Patience();
         boolean isBehind = false;
         while (true) {
             long startNanos = System.nanoTime();
@@ -106,19 +95,33 @@ public final class Follower {
                     listener.caughtUp();
                 }
                 isBehind = false;
+                patience.note(Optional.empty(), System.nanoTime());
             } catch (IOException | RuntimeException e) {
                 if (e instanceof Refusal.OfRelease || (chain == null && !(e instanceof BackupException.Ousted))) {
                     throw e;
                 }
                 isBehind = true;
                 auditDueNanos = System.nanoTime();
-                listener.failed(e);
+                Optional<Rebuff> rebuff = rebuffBehind(e);
+                listener.failed(rebuff.filter(Rebuff::isSure)
+                        .<Exception>map(sure -> new BackupException(sure.reason()))
+                        .orElse(e));
+                patience.note(rebuff, System.nanoTime());
             }
             Thread.sleep(PACE.minusNanos(Math.min(PACE.toNanos(), System.nanoTime() - startNanos)));
         }
     }
 
+    private Optional<Rebuff> rebuffBehind(Exception failure) {
+        return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .filter(Bucket.KeysRefused.class::isInstance)
+                .findAny()
+                .map(refusal -> new Rebuff(refusal.getMessage() + ". Start it again with valid keys", true))
+                .or(source::rebuff);
+    }
+
     private void round() throws IOException {
+        source.connect(copier::readFrom);
         long startMillis = System.currentTimeMillis();
         List<String> lacked = chain == null ? List.of() : chain.damaged();
         Chain current;
@@ -128,7 +131,7 @@ public final class Follower {
             if (chain != null && ++failedSaves % ROUNDS_PER_TIDYING != FAILURES_BEFORE_TIDYING) {
                 throw failure;
             }
-            upkeep.makeRoom(new Contents(cluster, map.read()), chain == null ? List.of() : chain.pendingObjects());
+            upkeep.makeRoom(source.read(), chain == null ? List.of() : chain.pendingObjects());
             current = save();
         }
         failedSaves = 0;
@@ -144,7 +147,7 @@ public final class Follower {
                 folder.deleteNow(List.copyOf(unreadable));
                 unreadable.clear();
             }
-            map.set(LastBackup.FAMILY, "", new LastBackup(startMillis));
+            source.map().set(LastBackup.FAMILY, "", new LastBackup(startMillis));
         }
         upkeep.finish(current);
         upkeep.beginIfDue(current);
@@ -191,8 +194,8 @@ public final class Follower {
 
     private Chain begin() throws IOException {
         upkeep.abandon();
-        try (CleanerHold hold = new CleanerHold(map)) {
-            Contents contents = new Contents(cluster, map.read());
+        try (CleanerHold hold = new CleanerHold(source.map())) {
+            Contents contents = source.read();
             Shelf shelf = Shelf.of(folder);
             List<String> others = shelf.leftAloneByFollowerOf(contents.lineage()).stream()
                     .map(folder::locate)
@@ -207,10 +210,10 @@ public final class Follower {
 
     private boolean extend(Chain followed) throws IOException {
         try {
-            return followed.extend(new Contents(cluster, map.read()), () -> false);
+            return followed.extend(source.read(), () -> false);
         } catch (BackupException.Overtaken _) {
-            try (CleanerHold hold = new CleanerHold(map)) {
-                return followed.extend(new Contents(cluster, map.read()), hold::isUnbroken);
+            try (CleanerHold hold = new CleanerHold(source.map())) {
+                return followed.extend(source.read(), hold::isUnbroken);
             }
         }
     }

@@ -45,6 +45,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fills a new cluster from a backup: first its store, and last its pointer nodes' folders, without which it can't start.
@@ -52,6 +54,7 @@ import java.util.stream.Collectors;
  * that no object's name is used twice.
  */
 public final class Recovery {
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final int OBJECTS_AT_ONCE = 8;
 
     public record Result(
@@ -89,7 +92,7 @@ public final class Recovery {
         if (file != null) {
             return List.of(new Recovery(folder, file));
         }
-        Shelf shelf = Shelf.of(folder);
+        Shelf shelf = withoutLatePoints(folder);
         List<Recovery> newest = new ArrayList<>();
         for (Shelf.Entry entry : shelf.newest()) {
             newest.add(new Recovery(folder, entry.file()));
@@ -105,6 +108,23 @@ public final class Recovery {
                     folder.locate("") + " holds no complete backup. Name the folder that `almanac backup` wrote");
         }
         return newest;
+    }
+
+    private static Shelf withoutLatePoints(BackupFolder folder) throws IOException {
+        List<String> files = new ArrayList<>(folder.files());
+        while (true) {
+            Shelf shelf = Shelf.of(folder, files);
+            List<String> late = new ArrayList<>();
+            for (Shelf.Entry entry : shelf.newest()) {
+                if (folder.cameTooLate(entry.file())) {
+                    LOG.warn("{} is passed over, as it is of a backup that never ended", folder.locate(entry.file()));
+                    late.add(entry.file());
+                }
+            }
+            if (!files.removeAll(late)) {
+                return shelf;
+            }
+        }
     }
 
     private String describe() {
@@ -142,7 +162,7 @@ public final class Recovery {
                 folder.locate(file), header.wallMillis(), header.allTables(), header.highestVersion(), 0, false);
     }
 
-    /** It doesn't go back by itself, since a folder that was copied in part looks the same. */
+    /** Where no note says that the point came too late, the folder may have been copied in part, so it doesn't go back by itself. */
     private void requireCompleted(Set<Copy> objects) throws IOException {
         for (String copy :
                 folder.unconfirmedAmong(objects.stream().map(Copy::name).toList())) {

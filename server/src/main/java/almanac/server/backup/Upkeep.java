@@ -3,6 +3,7 @@ package almanac.server.backup;
 import static java.util.stream.Gatherers.mapConcurrent;
 
 import almanac.engine.catalog.Horizon;
+import almanac.engine.core.Levels;
 import almanac.server.s3.Bucket;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -269,7 +270,7 @@ final class Upkeep {
                     now.wallMillis(),
                     hours,
                     link -> now.steadyMillis() - steadyMillisAt(link, own));
-            kept.addAll(wayBackAmong(List.copyOf(candidates), now));
+            kept.addAll(waysBackAmong(List.copyOf(candidates), now));
             List<Link> damaged = kept.stream()
                     .gather(mapConcurrent(
                             FILES_AT_ONCE, link -> Optional.of(link).filter(this::isDamaged)))
@@ -288,21 +289,24 @@ final class Upkeep {
         throw BackupFolder.damaged("a file that " + folder.locate(newest.name()) + " rests on");
     }
 
-    /** The files of the last point that the release before an upgrade can recover, though its hour has a later one. */
-    private List<Link> wayBackAmong(List<Link> all, Now now) throws IOException {
+    /** The files of each earlier level's last point, which is all that its release can recover, though its hour has a later one. */
+    private List<Link> waysBackAmong(List<Link> all, Now now) throws IOException {
         Set<String> seen = new HashSet<>();
+        Set<Integer> levels = new HashSet<>(Set.of(Levels.OWN.highest()));
+        List<Link> files = new ArrayList<>();
         for (Link end : Link.recoverable(all).stream()
                 .sorted(Retention.BY_TIME.reversed())
                 .toList()) {
             if (!seen.contains(end.chain()) && headerOf(end).isPresent()) {
                 seen.add(end.chain());
-                if (folder.isOfEarlierRelease(end.name())) {
-                    long ageMillis = now.steadyMillis() - steadyMillisAt(end, all);
-                    return Retention.isPast(end, now.wallMillis(), hours, ageMillis) ? List.of() : end.madeOf(all);
+                if (levels.add(folder.levelOf(end.name()))
+                        && !Retention.isPast(
+                                end, now.wallMillis(), hours, now.steadyMillis() - steadyMillisAt(end, all))) {
+                    files.addAll(end.madeOf(all));
                 }
             }
         }
-        return List.of();
+        return files;
     }
 
     /** A step has the cluster's time only if that has moved. */

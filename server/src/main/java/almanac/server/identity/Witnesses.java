@@ -14,9 +14,12 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +98,36 @@ public final class Witnesses {
         return send(peer, RELAY, id.getBytes(UTF_8), 2 * ASK_MILLIS);
     }
 
+    /** Empty if one of the nodes lets this process in, or if none can be reached. */
+    public CompletableFuture<Optional<Rebuff>> rebuffBy(List<NodeConfig> nodes) {
+        List<Rebuff> rebuffs = new CopyOnWriteArrayList<>();
+        List<CompletableFuture<Boolean>> answers = nodes.stream()
+                .map(node -> exchange(node, ASK, new byte[0], PATIENT_MILLIS).handle((word, failure) -> {
+                    if (failure != null) {
+                        Rebuff.of(node, failure).ifPresent(rebuffs::add);
+                    }
+                    return word != null;
+                }))
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> answers.stream().anyMatch(CompletableFuture::join)
+                        ? Optional.empty()
+                        : rebuffs.stream().max(Comparator.comparing(Rebuff::isSure)));
+    }
+
     private CompletableFuture<@Nullable Testimony> send(NodeConfig node, String verb, byte[] body, long millis) {
+        CompletableFuture<@Nullable Testimony> answer = new CompletableFuture<>();
+        var _ = exchange(node, verb, body, millis).whenComplete((word, failure) -> {
+            if (failure instanceof Refusal) {
+                answer.completeExceptionally(failure);
+            } else {
+                answer.complete(word);
+            }
+        });
+        return answer;
+    }
+
+    private CompletableFuture<@Nullable Testimony> exchange(NodeConfig node, String verb, byte[] body, long millis) {
         CompletableFuture<@Nullable Testimony> answer = new CompletableFuture<>();
         context.runOnContext(_ -> network.open(
                         client,
@@ -104,13 +136,7 @@ public final class Witnesses {
                 .compose(request -> request.exceptionHandler(_ -> {})
                         .send(Buffer.buffer(body))
                         .compose(response -> read(node, response)))
-                .onComplete(result -> {
-                    if (result.cause() instanceof Refusal refusal) {
-                        answer.completeExceptionally(refusal);
-                    } else {
-                        answer.complete(result.result());
-                    }
-                }));
+                .onComplete(answer::complete, answer::completeExceptionally));
         return answer.completeOnTimeout(null, millis, TimeUnit.MILLISECONDS);
     }
 

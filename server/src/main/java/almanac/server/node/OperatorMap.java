@@ -11,6 +11,7 @@ import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore;
 import almanac.engine.task.Tasks;
 import almanac.server.config.ClusterConfig;
+import almanac.server.identity.Rebuff;
 import almanac.server.net.PeerNetwork;
 import almanac.server.pointer.RemotePointerStore;
 import java.util.List;
@@ -33,6 +34,9 @@ public final class OperatorMap implements AutoCloseable {
     private final ScheduledExecutorService follower = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("members").daemon().factory());
     private long revision;
+
+    /** With the members, since all of the file's nodes may leave while a command runs. */
+    private volatile ClusterConfig known;
 
     /** Named only while the feed is read, since a pointer node takes no other call from another era. */
     private volatile @Nullable Long spokenEra;
@@ -57,6 +61,7 @@ public final class OperatorMap implements AutoCloseable {
 
     public OperatorMap(ClusterConfig cluster, PeerNetwork network) {
         this.cluster = cluster;
+        this.known = cluster;
         this.network = network;
         PeerNetwork toPointers = PeerNetwork.forOperator(cluster);
         toPointers.speakFor(() -> spokenEra);
@@ -79,7 +84,17 @@ public final class OperatorMap implements AutoCloseable {
 
     private synchronized ClusterConfig members() {
         catchUp();
-        return cluster.under(Membership.FAMILY.decoder().apply(requireNonNull(values.get(Membership.FAMILY.key("")))));
+        Membership members = Membership.FAMILY.decoder().apply(requireNonNull(values.get(Membership.FAMILY.key(""))));
+        if (members.epoch() != known.epoch()) {
+            known = cluster.beside(members);
+            store.learn(known);
+        }
+        return cluster.under(members);
+    }
+
+    /** Why the pointer nodes that can be reached don't let this process in. Empty if one does, or none can be reached. */
+    public Optional<Rebuff> rebuff() {
+        return Preflight.rebuffBy(known.with(Role.POINTER), network);
     }
 
     private void catchUp() {
@@ -130,7 +145,7 @@ public final class OperatorMap implements AutoCloseable {
     /** Turns a failure that won't pass into one that says why. */
     private <T> CompletableFuture<T> explained(CompletableFuture<T> call) {
         return call.exceptionallyComposeAsync(_ -> {
-            Preflight.requireWilling(cluster.with(Role.POINTER), network);
+            Preflight.requireWilling(known.with(Role.POINTER), network);
             return call;
         });
     }

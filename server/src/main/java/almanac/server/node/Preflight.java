@@ -6,6 +6,7 @@ import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.identity.Adoption;
+import almanac.server.identity.Rebuff;
 import almanac.server.identity.Refusal;
 import almanac.server.identity.StoreNodeMarks;
 import almanac.server.identity.Testimony;
@@ -38,6 +39,10 @@ public final class Preflight {
                                 : new Refusal(objection.get());
                     }
                 }));
+    }
+
+    static Optional<Rebuff> rebuffBy(List<NodeConfig> nodes, PeerNetwork network) {
+        return ask(network, witnesses -> witnesses.rebuffBy(nodes));
     }
 
     static void requireSpoken(Level level) {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -35,7 +35,6 @@ import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
-import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
@@ -60,8 +59,28 @@ public final class Bucket implements Closeable {
     /** The answers to a write whose condition doesn't hold. */
     private static final Set<Integer> UNMET = Set.of(404, 409, 412);
 
-    /** A small file, as it was at one moment. */
-    public record Text(String text, @Nullable String tag) {}
+    private static final Set<String> OF_KEYS =
+            Set.of("InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "InvalidToken", "InvalidTokenId");
+
+    /** The server doesn't know the keys, or no longer takes them. */
+    public static final class KeysRefused extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        private KeysRefused(String message) {
+            super(message);
+        }
+    }
+
+    /** A small file, as it was at one moment. A put that arrives a second time brings the text and the tag back, but not the time. */
+    public record Text(
+            String text, @Nullable String tag, @Nullable Instant written) {}
+
+    /**
+     * A file whose writing in parts has begun. No listing of files shows it.
+     *
+     * @param note see {@link OpenUploads}. Null if only the server told of it
+     */
+    public record Upload(String name, String id, @Nullable String note) {}
 
     /** The file is there, but can't be read until somebody restores it. */
     public static final class Archived extends IOException {
@@ -74,9 +93,7 @@ public final class Bucket implements Closeable {
 
     private final S3Settings settings;
     private final S3Client client;
-
-    /** The files of failed writes whose parts may be left, by upload. */
-    private final Map<String, String> unaborted = new ConcurrentHashMap<>();
+    private final OpenUploads uploads = new OpenUploads(this);
 
     /** As {@link S3Settings#ofAnyBucket}. */
     public Bucket(Map<String, String> settings, Map<String, String> environment) {
@@ -134,7 +151,8 @@ public final class Bucket implements Closeable {
                             get -> get.bucket(settings.bucket()).key(key(name))));
             return Optional.of(new Text(
                     new String(found.asByteArrayUnsafe(), UTF_8),
-                    found.response().eTag()));
+                    found.response().eTag(),
+                    found.response().lastModified()));
         } catch (NoSuchFileException _) {
             return Optional.empty();
         }
@@ -154,39 +172,30 @@ public final class Bucket implements Closeable {
             return;
         }
         int partBytes = Math.toIntExact(Math.max(PART_BYTES, Math.ceilDiv(bytes, MOST_PARTS)));
-        String upload = call(
+        String id = call(
                         name,
                         () -> client.createMultipartUpload(
                                 create -> create.bucket(settings.bucket()).key(key(name))))
                 .uploadId();
+        String note = OpenUploads.newNote();
+        Upload upload = new Upload(name, id, note);
         try (InputStream in = Files.newInputStream(content)) {
+            uploads.note(upload, note);
             List<CompletedPart> parts = new ArrayList<>();
             for (int number = 1; number <= Math.ceilDiv(bytes, partBytes); number++) {
-                parts.add(putPart(name, upload, number, in.readNBytes(partBytes)));
+                parts.add(putPart(name, id, number, in.readNBytes(partBytes)));
             }
             call(
                     name,
                     () -> client.completeMultipartUpload(complete -> complete.bucket(settings.bucket())
                             .key(key(name))
-                            .uploadId(upload)
+                            .uploadId(id)
                             .multipartUpload(whole -> whole.parts(parts))));
         } catch (IOException | RuntimeException e) {
-            unaborted.put(upload, name);
-            abortFailedWrites();
+            uploads.giveUp(List.of(upload));
             throw e;
         }
-    }
-
-    /** What made a write fail often lasts through its abort. The parts hold rows, so each deletion tries again. */
-    private void abortFailedWrites() {
-        unaborted.forEach((upload, name) -> {
-            try {
-                abort(name, upload);
-                unaborted.remove(upload);
-            } catch (IOException e) {
-                LOG.warn("The parts of a failed write stay in the bucket for now: {}", e.getMessage());
-            }
-        });
+        deletePage(List.of(note));
     }
 
     private CompletedPart putPart(String name, String upload, int number, byte[] content) throws IOException {
@@ -201,29 +210,41 @@ public final class Bucket implements Closeable {
         return CompletedPart.builder().partNumber(number).eTag(part.eTag()).build();
     }
 
-    /** Deletes the parts of those files whose writing has begun and not ended. No listing of files shows them. */
-    public void abortUploads(Predicate<String> which) throws IOException {
-        List<MultipartUpload> open = call(
-                "",
-                () -> client
-                        .listMultipartUploadsPaginator(
-                                list -> list.bucket(settings.bucket()).prefix(key("")))
-                        .uploads()
-                        .stream()
-                        .toList());
-        for (MultipartUpload upload : open) {
-            String name = upload.key().substring(settings.prefix().length());
-            if (which.test(name)) {
-                abort(name, upload.uploadId());
-            }
+    /** Those of the files whose writing may have begun and not ended. */
+    public List<Upload> openUploads(Predicate<String> which) throws IOException {
+        List<Upload> open = new ArrayList<>(uploads.noted());
+        try {
+            // Releases up to 0.4.0 left no notes. MinIO would take a prefix for a whole key.
+            call(
+                    "",
+                    () -> open.addAll(
+                            client
+                                    .listMultipartUploadsPaginator(list -> list.bucket(settings.bucket()))
+                                    .uploads()
+                                    .stream()
+                                    .filter(upload -> upload.key().startsWith(settings.prefix()))
+                                    .map(upload -> new Upload(
+                                            upload.key()
+                                                    .substring(settings.prefix().length()),
+                                            upload.uploadId(),
+                                            null))
+                                    .toList()));
+        } catch (IOException e) {
+            LOG.warn("Any parts that an interrupted backup of an earlier release sent stay: {}", e.getMessage());
         }
+        return open.stream().filter(upload -> which.test(upload.name())).toList();
     }
 
-    private void abort(String name, String upload) throws IOException {
-        call(name, () -> {
+    /** Deletes their parts, now and before each deletion of files that follows. A failure is only logged. */
+    public void giveUp(List<Upload> open) {
+        uploads.giveUp(open);
+    }
+
+    void abort(Upload upload) throws IOException {
+        call(upload.name(), () -> {
             try {
-                client.abortMultipartUpload(
-                        abort -> abort.bucket(settings.bucket()).key(key(name)).uploadId(upload));
+                client.abortMultipartUpload(abort ->
+                        abort.bucket(settings.bucket()).key(key(upload.name())).uploadId(upload.id()));
             } catch (NoSuchUploadException _) {
                 // It was completed or aborted meanwhile.
             }
@@ -262,7 +283,7 @@ public final class Bucket implements Closeable {
 
     /** A request may take effect at any later time, even if this succeeds, since the SDK repeats one that got no answer. */
     public void delete(List<String> names) throws IOException {
-        abortFailedWrites();
+        uploads.abortAgain();
         for (List<String> page : names.stream()
                 .gather(Gatherers.windowFixed(MOST_DELETED_AT_ONCE))
                 .toList()) {
@@ -270,7 +291,7 @@ public final class Bucket implements Closeable {
         }
     }
 
-    private void deletePage(List<String> names) throws IOException {
+    void deletePage(List<String> names) throws IOException {
         List<ObjectIdentifier> objects = names.stream()
                 .map(name -> ObjectIdentifier.builder().key(key(name)).build())
                 .toList();
@@ -303,8 +324,9 @@ public final class Bucket implements Closeable {
         } catch (InvalidObjectStateException _) {
             throw new Archived(locate(name));
         } catch (S3Exception e) {
-            throw new IOException("S3 answered %d %s for %s"
-                    .formatted(e.statusCode(), e.awsErrorDetails().errorCode(), locate(name)));
+            String code = String.valueOf(e.awsErrorDetails().errorCode());
+            String message = "S3 answered %d %s for %s".formatted(e.statusCode(), code, locate(name));
+            throw OF_KEYS.contains(code) ? new KeysRefused(message) : new IOException(message);
         } catch (SdkException e) {
             throw new IOException(
                     "no answer from " + settings.endpoint() + " for " + locate(name) + ": " + e.getMessage());

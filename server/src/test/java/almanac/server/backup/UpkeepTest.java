@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Identity;
+import almanac.engine.catalog.Level;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.Levels;
 import almanac.server.config.ClusterConfig;
@@ -160,7 +161,7 @@ class UpkeepTest {
 
     @ParameterizedTest
     @CsvSource({"2, true", "48, false"})
-    void lastPointOfTheEarlierReleaseStaysAsLongAsItsHour(int hoursAgo, boolean stays) throws IOException {
+    void lastPointOfEachEarlierLevelStaysAsLongAsItsHour(int hoursAgo, boolean stays) throws IOException {
         long hourMillis = Duration.ofHours(1).toMillis();
         long upgradeMillis = (Retention.hourOf(System.currentTimeMillis()) - hoursAgo) * hourMillis;
         Horizon.Window none = new Horizon.Window(0, List.of());
@@ -178,20 +179,27 @@ class UpkeepTest {
         BackupFolder folder = new BackupFolder(new DiskVault(home.resolve("saved")));
         folder.lock();
         try (Closeable _ = folder.vault()::unlock) {
-            Link last = new Link(upgradeMillis + 1, "aaaaaaaa", 1, false);
-            for (Link old : List.of(new Link(upgradeMillis, last.chain(), 0, true), last)) {
-                write(old, 10 + old.number());
-                Path file = home.resolve("saved").resolve(old.name());
-                byte[] bytes = Files.readAllBytes(file);
-                ByteBuffer.wrap(bytes).putInt(Long.BYTES, Levels.FIRST - 1);
-                Files.write(file, bytes);
+            List<Link> lasts = new ArrayList<>();
+            for (int level = Levels.FIRST - 1; level < Levels.OWN.highest(); level++) {
+                String chain = "%08x".formatted(level);
+                lasts.add(new Link(upgradeMillis + 2L * level + 1, chain, 1, false));
+                for (Link old : List.of(new Link(upgradeMillis + 2L * level, chain, 0, true), lasts.getLast())) {
+                    write(old, 2L * level + old.number());
+                    Path file = home.resolve("saved").resolve(old.name());
+                    byte[] bytes = Files.readAllBytes(file);
+                    ByteBuffer.wrap(bytes).putInt(Long.BYTES, level);
+                    Files.write(file, bytes);
+                }
             }
-            write(new Link(upgradeMillis + 2, "bbbbbbbb", 0, true), 20);
+            Link newest = new Link(upgradeMillis + 90, "bbbbbbbb", 0, true);
+            write(newest, 90, Map.of(Level.FAMILY.key(""), Cbor.encode(new Level(Levels.OWN.highest()))));
             Audit audit = new Audit(folder);
 
             new Upkeep(folder, new Copier(folder, null, audit, new Tally()), audit, 24).makeRoom(cluster, List.of());
 
-            assertThat(BackupFolder.partsOf(last.name(), folder.files())).hasSize(stays ? 2 : 0);
+            for (Link last : lasts) {
+                assertThat(BackupFolder.partsOf(last.name(), folder.files())).hasSize(stays ? 2 : 0);
+            }
         }
     }
 
@@ -211,6 +219,10 @@ class UpkeepTest {
     }
 
     private void write(Link link, long revision) throws IOException {
+        write(link, revision, Map.of());
+    }
+
+    private void write(Link link, long revision, Map<String, byte[]> records) throws IOException {
         BackupFile.Step step = link.isFull() ? null : new BackupFile.Step(revision - 1, 0, List.of(), List.of());
         BackupFile.Header header = new BackupFile.Header(
                 revision,
@@ -219,7 +231,7 @@ class UpkeepTest {
                 0,
                 Lineage.of(IDENTITY, null, "admin", revision),
                 Map.of(),
-                Map.of(),
+                records,
                 List.of(),
                 step);
         new BackupFile.Writer(home.resolve("saved").resolve(link.name()), header).close();
