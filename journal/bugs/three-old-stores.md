@@ -1,7 +1,7 @@
 # Store disks that were replaced in turn come back together
 
 Names: three-old-stores
-State: fixed, but for [the last second](three-stores-lose-their-last-second.md)
+State: fixed. [The last second](three-stores-lose-their-last-second.md) was fixed later
 
 ## Who found it
 

@@ -240,18 +240,66 @@ class EmptyStoresTest {
     }
 
     @Test
-    @KnownBug("three-stores-lose-their-last-second")
     void storeIsRefusedWhenThreeDisksLackOnlyWhatCameAfterTheirLastStamps() throws Exception {
         start(3);
-        createPricesAfterSnapshots();
-        for (NodeConfig store : threeStores()) {
-            cluster.kill(store.id());
-            // As if the node had died before its next stamp.
-            Files.write(tagIn(home.resolve(store.id())), Files.readAllBytes(tagIn(disk(store))));
-        }
-        putBackAtOnce();
+        rollBackTheLastSecond();
 
         assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
+
+        cluster.killAll();
+        for (NodeConfig store : threeStores().subList(0, 2)) {
+            takeDisk(store, "snapshot-" + store.id());
+            Files.move(home.resolve("stand-in-" + store.id()), disk(store));
+        }
+        cluster.up();
+        assertThat(table("prices").put("c", Map.of("price", "3")).version()).isEqualTo(3);
+        assertThat(table("prices").get("b").row()).contains(Map.of("sku", "b", "price", "2"));
+    }
+
+    @Test
+    void threeDisksThatLackTheirLastSecondGoOnOnceOneIsForced(@TempDir Path other) throws Exception {
+        start(3);
+        rollBackTheLastSecond();
+        Installation.in(other).ok(forceFirstStore() + " --accept-data-loss");
+
+        cluster.up();
+        table("other").replace(Csv.of("sku,price\na,1\n"));
+        assertThat(table("other").get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    @Test
+    void filesThatAreLostLongAfterTheirWriteStopNoOtherTable() throws Exception {
+        start(3);
+        createPrices();
+        try (OperatorMap map = new OperatorMap(cluster.config(), PeerNetwork.forOperator(cluster.config()))) {
+            long written = map.read().revision();
+            for (NodeConfig store : threeStores()) {
+                Installation.await("the folder has a later stamp", () -> stampIn(disk(store)) >= written);
+            }
+        }
+        cluster.killAll();
+        for (NodeConfig store : threeStores()) {
+            deleteFrom(disk(store).resolve("small"), "*");
+        }
+
+        cluster.up();
+        table("other").replace(Csv.of("sku,price\na,1\n"));
+        assertThat(table("other").get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    /** Leaves the map as if the nodes had died before their next stamps. */
+    private void rollBackTheLastSecond() throws Exception {
+        for (NodeConfig store : threeStores()) {
+            FrozenFormatsTest.copy(disk(store), home.resolve(store.id()));
+        }
+        createPrices().put("b", Map.of("price", "2"));
+        try (OperatorMap map = new OperatorMap(cluster.config(), PeerNetwork.forOperator(cluster.config()))) {
+            putBackAtOnce();
+            for (NodeConfig store : threeStores()) {
+                FolderTag named = map.read().of(FolderTag.FAMILY).get(store.id());
+                map.set(FolderTag.FAMILY, store.id(), new FolderTag(named.id(), stampIn(disk(store))));
+            }
+        }
     }
 
     @Test
@@ -560,9 +608,9 @@ class EmptyStoresTest {
         }
     }
 
-    private static Path tagIn(Path disk) throws IOException {
+    private static long stampIn(Path disk) throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(disk, "folder-*")) {
-            return files.iterator().next();
+            return Long.parseLong(Files.readString(files.iterator().next()), 0, 16, 16);
         }
     }
 

@@ -40,6 +40,9 @@ import org.slf4j.LoggerFactory;
 public final class Admission {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
     private static final long STAMP_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Each search moves the whole map. */
+    private static final long SEARCH_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final String TWIN =
             "Another process answers under this store node's name, with another folder. Stop the one that was replaced";
 
@@ -48,6 +51,7 @@ public final class Admission {
     private final Witness witness;
     private final StoreNodeMarks store;
     private final Roster roster;
+    private final LastWrites lastWrites;
     /** For a folder without a tag. */
     private final FolderTag freshTag = FolderTag.random();
 
@@ -63,12 +67,21 @@ public final class Admission {
 
     private volatile @Nullable String refusal;
 
+    /** Whether this process has enrolled the folder, which then counts as a lost disk or was forced. */
+    private boolean hasEnrolled;
+
+    private long nextSearchNanos = System.nanoTime();
+    /** The latest stamp that covers new objects. The map gets no other, or each swap of a stamp would lead to the next. */
+    private @Nullable FolderTag toReport;
+
     private long stampedArrivals;
     private long stampedAtNanos;
     private CompletableFuture<?> reporting = completedFuture(true);
 
-    public Admission(String self, Path folder, Witness witness, StoreNodeMarks store, Roster roster)
+    public Admission(
+            String self, Path folder, Witness witness, StoreNodeMarks store, Roster roster, LastWrites lastWrites)
             throws IOException {
+        this.lastWrites = lastWrites;
         this.roster = roster;
         this.self = self;
         this.folder = folder;
@@ -150,12 +163,19 @@ public final class Admission {
             if (isOusted) {
                 takeNameBack(service);
             }
+            if (named != null && !hasEnrolled && named.id() != run && named.id() != service.endedRun()) {
+                if (System.nanoTime() - nextSearchNanos < 0) {
+                    return;
+                }
+                requireLastWrites(point, node.catalog());
+            }
             stamp(node.catalog(), service);
+            toReport = tag;
             reportStamp(node).join();
             enterRun(new StoreRun(run), node, service);
         }
         enrolled = isOwnFolder && hasRun;
-        refusal = isOwnFolder ? null : refusal;
+        refusal = enrolled ? null : refusal;
         if (enrolled) {
             if (standing == Standing.SETTLED) {
                 service.continueRun();
@@ -168,6 +188,21 @@ public final class Admission {
         }
     }
 
+    /** For a process without proof that its disk has lost nothing. It counts as a lost disk at worst, if enough others have such proof. */
+    private void requireLastWrites(Point point, Catalog catalog) {
+        if (callRoll(point, catalog).stream()
+                .allMatch(roll -> roll.provesEveryObject(id -> catalog.get(StoreRun.FAMILY, id)))) {
+            return;
+        }
+        try {
+            lastWrites.requireAllAfter(Objects.requireNonNull(tag).stamp(), catalog.revision());
+        } catch (RuntimeException e) {
+            refusal = e instanceof Refusal ? e.getMessage() : null;
+            nextSearchNanos = System.nanoTime() + SEARCH_PAUSE_NANOS;
+            throw e;
+        }
+    }
+
     /** A store with many nodes and few objects leaves some folders unused. One for which a peer has an object is empty instead. */
     private void judgeUnused(StoreService service) {
         if (standing == Standing.UNUSED && (service.hasCaughtUp() || service.arrivals() > 0)) {
@@ -177,7 +212,7 @@ public final class Admission {
 
     /** It doesn't wait for the pointer service, since the node has other steps to take while that is down. */
     private void keepStamping(Node node, StoreService service) {
-        if (service.arrivals() != stampedArrivals && System.nanoTime() - stampedAtNanos > STAMP_NANOS) {
+        if (System.nanoTime() - stampedAtNanos > STAMP_NANOS) {
             stamp(node.catalog(), service);
         }
         if (reporting.isDone()) {
@@ -194,6 +229,7 @@ public final class Admission {
             if (!next.equals(tag) && next.covers(catalog.get(FolderTag.FAMILY, self))) {
                 next.saveStampIn(folder);
                 tag = next;
+                toReport = arrivals == stampedArrivals ? toReport : next;
                 stampedArrivals = arrivals;
             }
         } catch (IOException e) {
@@ -203,7 +239,7 @@ public final class Admission {
 
     private CompletableFuture<?> reportStamp(Node node) {
         Catalog catalog = node.catalog();
-        FolderTag own = Objects.requireNonNull(tag);
+        FolderTag own = Objects.requireNonNull(toReport);
         Versioned<FolderTag> named = catalog.read(FolderTag.FAMILY, self);
         return own.covers(named.value()) && !own.equals(named.value()) && own.stamp() <= catalog.revision()
                 ? node.scheduler().spawn(() -> catalog.swap(new Transaction().replace(named, own)))
@@ -271,6 +307,7 @@ public final class Admission {
                     }
                 }));
         keep(own);
+        hasEnrolled = true;
     }
 
     private void keep(FolderTag own) {
@@ -412,6 +449,16 @@ public final class Admission {
 
         boolean holdsEveryObject() {
             return !mayHoldAllOfAnObject(lacking());
+        }
+
+        /** The same, by nodes that are in the run which the map names: those that ran on, or whose disks have provably lost nothing. */
+        boolean provesEveryObject(Function<String, @Nullable StoreRun> runs) {
+            return !mayHoldAllOfAnObject(nodes.stream()
+                    .filter(node -> !holdsItsShare(node)
+                            || !new StoreRun(Objects.requireNonNull(answers.get(node.id()))
+                                            .run())
+                                    .equals(runs.apply(node.id())))
+                    .toList());
         }
 
         boolean areAllEnrolled() {

@@ -31,6 +31,7 @@ import almanac.server.disk.Threads;
 import almanac.server.http.HttpApi;
 import almanac.server.identity.Admission;
 import almanac.server.identity.Inquest;
+import almanac.server.identity.LastWrites;
 import almanac.server.identity.NodeIdentity;
 import almanac.server.identity.ServingProof;
 import almanac.server.identity.StoreNodeMarks;
@@ -139,8 +140,10 @@ public final class RunningNode implements AutoCloseable {
                 ? own(PointerService.start(
                         roster.contacts(), self, network, witness, PointerService.Approval.by(inquest)))
                 : null;
+        RemotePointerStore pointers =
+                new RemotePointerStore(roster.contacts(), network, cluster.followsShare(self) ? self.id() : null);
         Admission admission = self.has(Role.STORE) && inquest.marks() instanceof StoreNodeMarks stores
-                ? new Admission(self.id(), marked, witness, stores, roster)
+                ? new Admission(self.id(), marked, witness, stores, roster, new LastWrites(store, pointers::wholeMap))
                 : null;
         StoreService storeService = self.has(Role.STORE)
                 ? StoreService.start(
@@ -153,8 +156,6 @@ public final class RunningNode implements AutoCloseable {
                 : null;
 
         HttpPeers peers = new HttpPeers(roster.contacts(), network, peerLoop);
-        RemotePointerStore pointers =
-                new RemotePointerStore(roster.contacts(), network, cluster.followsShare(self) ? self.id() : null);
         NodeIdentity identity = new NodeIdentity(
                 self,
                 network,

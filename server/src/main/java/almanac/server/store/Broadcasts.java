@@ -38,24 +38,30 @@ final class Broadcasts {
                 query -> new Round<>(Wire.LISTING::decode, Wire.Listing::ready).start(Wire.LIST, query));
     }
 
-    /** It needs every node's answer, and no node's word that it lacks nothing. */
+    /** Of the nodes that answer. It needs no node's word that it lacks nothing. */
     CompletableFuture<List<Listed>> listFolders(String prefix, String after, int limit) {
-        return listInto(new ArrayList<>(), prefix, after, limit, query -> {
-            List<CompletableFuture<Buffer>> answers = placement.nodes().stream()
-                    .map(replica -> line.post(replica.node(), Wire.LIST, query, Patience.with(Lane.BULK, replica)))
-                    .toList();
-            return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-                    .handle((_, failure) -> {
-                        if (failure != null) {
-                            throw ErrorCode.UNAVAILABLE.because(
-                                    "not every store node answers; start a lost one with an empty folder");
-                        }
-                        return answers.stream()
-                                .map(CompletableFuture::join)
-                                .map(Wire.LISTING::decode)
-                                .toList();
-                    });
+        return listInto(new ArrayList<>(), prefix, after, limit, this::askEach);
+    }
+
+    CompletableFuture<Void> requireAllFolders() {
+        return askEach(Wire.QUERY.encode(new Wire.Query("", "", 1))).thenAccept(listings -> {
+            if (listings.size() < placement.nodes().size()) {
+                throw ErrorCode.UNAVAILABLE.because(
+                        "not every store node answers; start a lost one with an empty folder");
+            }
         });
+    }
+
+    private CompletableFuture<List<Wire.Listing>> askEach(Buffer query) {
+        List<CompletableFuture<Buffer>> answers = placement.nodes().stream()
+                .map(replica -> line.post(replica.node(), Wire.LIST, query, Patience.with(Lane.BULK, replica)))
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                .handle((_, _) -> answers.stream()
+                        .filter(answer -> !answer.isCompletedExceptionally())
+                        .map(CompletableFuture::join)
+                        .map(Wire.LISTING::decode)
+                        .toList());
     }
 
     CompletableFuture<Void> delete(List<String> names) {

@@ -217,9 +217,14 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
         return inOneEpoch(used -> new Broadcasts(bulkCalls, used).list(prefix, after, limit));
     }
 
-    /** What the nodes' folders hold between them, even while those are in doubt. Every node must answer. */
+    /** What the nodes that answer hold between them, even while their folders are in doubt. */
     public CompletableFuture<List<Listed>> listFolders(String prefix, String after, int limit) {
         return new Broadcasts(bulkCalls, placement).listFolders(prefix, after, limit);
+    }
+
+    /** Fails with {@code UNAVAILABLE} unless every node can list its folder. */
+    public CompletableFuture<Void> requireAllFolders() {
+        return new Broadcasts(bulkCalls, placement).requireAllFolders();
     }
 
     @Override
