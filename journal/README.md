@@ -9,6 +9,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Entries hold places, and notes hold the rest](rule-for-earlier-edits.md)
 - [An agreement belongs to its sender](agreement-senders.md)
 - [Merges stand against older files](standing-merges.md)
+- [Files whose age or origin the cluster can know](known-files.md)
 - [Expiring edits as fast as they arrive](expiry-rate.md)
 - [One pack for many tables, beside an object for each commit](packs.md)
 - [Where an edit's time goes](edit-path.md)

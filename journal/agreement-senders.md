@@ -37,7 +37,7 @@ Each is the one that loses nothing.
 
 ## What is left
 
-An export under the nightly job's own token, and two agreeing files `settle_hours` apart, can still cost an edit. docs/promises.md says so.
+An export under the nightly job's own token, unless [the table recognises it](known-files.md), and two agreeing files `settle_hours` apart, can still cost an edit. docs/promises.md says so.
 
 ## Tests
 

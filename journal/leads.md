@@ -56,7 +56,7 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | LEADS upgrade: a merge of 0.2.0 counts as a new file | within the promises | It was one in the release that saved it; the refusal is 409, and a restore works. Only read. The changelog could say so |
 | LEADS record 3: a fold's trouble outlasts its cause | not real | It ends after the pause between tries. Simulation: `FoldsTest.troubleOfAFoldEndsOnceNoneIsDue` |
 | RECORDED commits-on-lost-files: a lost snapshot | fixed | commits-on-lost-files.md. Simulation |
-| RECORDED commits-on-lost-files: a bad block that nobody has met | within the promises | It takes the same block bad on every replica, which promise 1 (crashes) doesn't cover. Still real. Only read |
+| RECORDED commits-on-lost-files: a bad block that nobody has met | fixed for replaces, and open for merges and edits | commits-on-lost-files.md. Simulation |
 | RECORDED removal-guard-by-sample | within the promises | docs/use/uploads.md states the error. Only read |
 | RECORDED clashes-are-estimated | within the promises | openapi.json and routes.md state it. Only read |
 | RECORDED restore-unmarks-its-edits | not real | Simulation: `KeptVersionsTest.restoredEditsOfAPatchedRowStillHoldTheirColumn` |

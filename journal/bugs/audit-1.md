@@ -1,7 +1,7 @@
 # A file that was older than a merge dropped it
 
 Names: audit-1
-State: fixed
+State: open for a file that is older than `merge_hours`, unless the sync loads it or it is an export that the table recognises
 
 ## Who found it
 
@@ -17,7 +17,12 @@ A replace kept only the merges after its base, and its base is the moment at whi
 
 ## Fix
 
-[Merges stand](../standing-merges.md) for the table's `merge_hours`. A file that is older than that still overwrites them, and its reply counts and lists those rows.
+[Merges stand](../standing-merges.md) for the table's `merge_hours`. A later model [used the ages that the product knows](../known-files.md): those of the sync's files, and of the table's own exports.
+
+## What stays open
+
+Any other file that is older than `merge_hours` still overwrites newer merges, and its reply counts and lists those rows. Its request is the same as that of a new file, which must have the last word.
+So no fix is possible unless the request states the file's age, which would be a new option.
 
 ## Cost
 
@@ -25,4 +30,5 @@ A replace of a table with many merges takes about a tenth longer, and a third if
 
 ## Test
 
-`StandingMergesTest.olderFileKeepsMergedRowsAndRemovalsAndListsThem`, and the simulation's model.
+`StandingMergesTest.olderFileKeepsMergedRowsAndRemovalsAndListsThem`, and the simulation's model. `SyncTest.fileKeepsTheMergesThatFollowedItsWritingAfterTheirHours` and
+`OldFilesTest.exportKeepsTheMergesThatFollowedItAfterTheirHours` have the known ages. `OldFilesTest.fileOnADiskKeepsTheMergesThatFollowedItAfterTheirHours` is expected to fail.

@@ -1,7 +1,7 @@
 # Uploads, merges and undos were confirmed on top of lost files
 
-Names: upkeep-8, siblings-1, siblings-9, upkeep-9
-State: fixed
+Names: upkeep-8, siblings-1, siblings-9, upkeep-9, commits-on-lost-files
+State: open for edits, and for a merge soon after another. The rest is fixed
 
 ## Who found it
 
@@ -36,9 +36,24 @@ which it gave even if it knew of a bad block elsewhere in the file. Readers of t
 One small read for each kept file, after the last byte of a merge or a difference. An undo, a restore, and an upload with `overwrite_edits=true` that shares the previous file read that file
 from the store once more. None of this was timed. No format or message changes.
 
-A bad block that nobody has met can still lie under a merge or a difference, as under an edit.
+## Bad blocks that nobody has met
+
+These could still lie under a difference, a repeat, a merge or an edit. The first two did real harm: the replace had brought every row, and would have mended the table had it been stored whole. A later model changed this.
+
+- Every replace reads whole all the files that it keeps, in a read that begins after the upload does. A difference does so while its rows arrive. If that finds damage it may get `table_damaged`, and the next try is stored whole and keeps the edits.
+- A merge, and a file that is saved as edits, read the table whole unless the builder has done so lately. Each merge of a feed can't read gigabytes, so "lately" is a second for each MiB, and an hour at most.
+
+A nightly difference or repeat thus reads the previous file from the store once, and a merged table is read at up to 1 MiB/s, or once an hour if that is more. The merge that finds a read due waits for it. None of this was timed.
+
+## What stays open
+
+An edit is confirmed over a lost or damaged file, and so is a merge over a block that went bad since the last read. Their own rows are saved, but the table was damaged before, and the cure of `overwrite_edits` ends them.
+
+To be sure, a write must read the whole table after it has arrived. An edit has 10 s for its outcome, and a table may be of any size, so no fix is possible for edits. Any check that is only recent leaves the same bug within its time.
 
 ## Test
 
 `LostFilesTest`, `AgedTableTest.uploadThatWouldKeepLostEditsIsRefusedThoughTheHoldersHaveThem` and `StoreDiskFaultTest.endOfADataFileIsRefusedWhileAnotherOfItsBlocksIsKnownToBeBad`. All failed before the fix, but for
 `undoMendsATableWhoseLastFileIsLost`, which guards against refusing too much.
+
+For bad blocks, `LostFilesTest` has `replaceNeverRestsOnABadBlockAndMendsItByTheSecondTry`, `fileIsNotRepeatedByItsDigestOverABadBlock` and `mergeIntoADamagedFileIsRefused`. Its `editOverABadBlockIsRefused` is expected to fail.

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -206,6 +207,11 @@ final class BucketOrigin implements Origin {
         @Override
         public @Nullable Stamp stamp() {
             return null;
+        }
+
+        @Override
+        public Duration age() {
+            return first.ages().max(Comparator.naturalOrder()).orElse(Duration.ZERO);
         }
 
         @Override

@@ -15,6 +15,7 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,8 +75,11 @@ final class Delivery {
                 + ", so it could erase newer writes, and the sync won't load it. To load it all the same, use almanac upload.";
     }
 
-    UploadResult send(Origin.Found found, String tag) throws IOException {
-        String condition = note.condition() + (firstSeenAt == null ? "" : " " + firstSeenAt);
+    /** The merges that stood when the files were written stand against them, however long ago that was. */
+    UploadResult send(Origin.Found found, String tag, Duration age) throws IOException {
+        String condition = note.condition()
+                + (firstSeenAt == null ? "" : " " + firstSeenAt)
+                + (merges || age.toSeconds() <= 0 ? "" : " age=" + age.toSeconds());
         return send(found, begun.source(tag).ifSource(condition));
     }
 

@@ -106,7 +106,7 @@ final class Feed {
         }
         watch.awaitStill(source, sight);
         Origin.Found found = sight.read(files);
-        return recognises(found.stamp(), note) ? nothingNew() : send(delivery, found, note);
+        return recognises(found.stamp(), note) ? nothingNew() : send(delivery, found, sight.age(), note);
     }
 
     /** Whether these bytes were sent or refused last. If so it keeps their new hint, so that they aren't read at every pass. */
@@ -128,14 +128,14 @@ final class Feed {
                 : ended(Result.FAILED, refusal.message);
     }
 
-    private Pass send(Delivery delivery, Origin.Found found, Note note) throws IOException {
+    private Pass send(Delivery delivery, Origin.Found found, Duration age, Note note) throws IOException {
         delivery.bindBase(found.stamp());
         try {
             if (found.stamp().hasFilesOf(note.sent()) && !delivery.dependsOnOrder(found)) {
                 note.keepSent(found.stamp());
                 return nothingNew();
             }
-            UploadResult result = delivery.send(found, found.stamp().newTag(address));
+            UploadResult result = delivery.send(found, found.stamp().newTag(address), age);
             return ended(Result.UPLOADED, describe(result));
         } catch (RefusedException e) {
             if (isLasting(e)) {

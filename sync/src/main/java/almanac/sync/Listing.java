@@ -9,6 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -66,9 +67,11 @@ record Listing(String prefix, List<S3Object> parts, Optional<S3Object> marker, S
 
     /** Of its latest part. */
     Optional<Duration> age() {
-        return parts.stream()
-                .map(part -> Duration.between(part.lastModified(), now))
-                .min(Comparator.naturalOrder());
+        return ages().min(Comparator.naturalOrder());
+    }
+
+    Stream<Duration> ages() {
+        return parts.stream().map(part -> Duration.between(part.lastModified(), now));
     }
 
     /** The least number in the parts' names, such as 0 for {@code part-00000.csv}. -1 unless each has one, and no two the same. */

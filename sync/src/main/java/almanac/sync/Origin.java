@@ -15,6 +15,9 @@ interface Origin {
         @Nullable
         Stamp stamp();
 
+        /** How long before the first look the server says that its oldest file was written, or zero. */
+        Duration age();
+
         /** How long it must stay as it is, if its entry doesn't say. */
         Duration usualQuiet();
 

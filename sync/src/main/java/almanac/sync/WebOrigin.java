@@ -44,7 +44,10 @@ final class WebOrigin implements Origin {
             boolean mayBeOnlyReading = isVouchedFor() || (!trusted.etag().isEmpty() && files.hasRoomToWait());
             Found kept = mayBeOnlyReading ? keep(reply, files) : null;
             return new Seen(
-                    kept == null ? stampOf(reply, OutputStream.nullOutputStream()) : kept.stamp(), trusted, kept);
+                    kept == null ? stampOf(reply, OutputStream.nullOutputStream()) : kept.stamp(),
+                    trusted,
+                    kept,
+                    reply.age().orElse(Duration.ZERO));
         }
     }
 
@@ -64,10 +67,12 @@ final class WebOrigin implements Origin {
 
     private final class Seen implements Sight {
         private final @Nullable Found first;
+        private final Duration age;
         private Stamp stamp;
         private Validators validators;
 
-        Seen(Stamp stamp, Validators validators, @Nullable Found first) {
+        Seen(Stamp stamp, Validators validators, @Nullable Found first, Duration age) {
+            this.age = age;
             this.stamp = stamp;
             this.validators = validators;
             this.first = first;
@@ -76,6 +81,11 @@ final class WebOrigin implements Origin {
         @Override
         public Stamp stamp() {
             return stamp;
+        }
+
+        @Override
+        public Duration age() {
+            return age;
         }
 
         @Override

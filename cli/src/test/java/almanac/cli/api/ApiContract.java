@@ -93,6 +93,19 @@ abstract class ApiContract {
         return values;
     }
 
+    /** Merges some rows, and waits until a file that contradicts them would have the last word. */
+    void awaitLapseOf(String merged, String file) throws Exception {
+        http.patch(table, "{'merge_hours':0.0001}").ok();
+        http.post(table + "/merge", merged).ok();
+        Installation.await(
+                "the merge's hours have passed",
+                () -> replace("dry_run=true", file)
+                                .ok()
+                                .required("kept_merged_rows")
+                                .asLong()
+                        == 0);
+    }
+
     static byte[] gzip(byte[] bytes, int times) throws IOException {
         ByteArrayOutputStream zipped = new ByteArrayOutputStream();
         try (OutputStream out = new GZIPOutputStream(zipped)) {

@@ -582,6 +582,23 @@ class SyncTest extends ApiContract {
     }
 
     @Test
+    void fileKeepsTheMergesThatFollowedItsWritingAfterTheirHours() throws Exception {
+        loadAThenPublish(B);
+        validators = Map.of(
+                "Last-Modified",
+                DateTimeFormatter.RFC_1123_DATE_TIME.format(
+                        ZonedDateTime.now(ZoneOffset.UTC).minusHours(1)));
+        awaitLapseOf("sku,price\na,9\n", B);
+
+        assertThat(pass(url())).isEqualTo(Result.UPLOADED);
+        assertThat(rows()).containsExactly("a,9", "b,2");
+
+        publish(C);
+        assertThat(pass(url())).isEqualTo(Result.UPLOADED);
+        assertHolds(C);
+    }
+
+    @Test
     void changeWithinTheSecondOfTheLastIsNotMissed() {
         served = A.getBytes(UTF_8);
         validators = Map.of(

@@ -43,8 +43,8 @@ public final class HeadStart implements AutoCloseable {
     private static final long HARMLESS_EDIT_BYTES = 32 << 20;
 
     private final Node node;
-    private final Upload upload;
     private final Staging staging;
+    private Upload upload;
     private boolean mayBegin;
     private boolean isClosed;
     private @Nullable Rebaser rehearsing;
@@ -64,6 +64,11 @@ public final class HeadStart implements AutoCloseable {
         this.mayBegin = upload.plan().commits()
                 && upload.earlier() == Terms.Earlier.STAND
                 && upload.progress().builder().equals(node.id());
+    }
+
+    /** From now on the edits meet the file on this upload's terms. */
+    public void goOnAs(Upload revised) {
+        upload = revised;
     }
 
     /** Another chunk of the file has come, which makes so many rows. */
@@ -181,6 +186,7 @@ public final class HeadStart implements AutoCloseable {
         // The later rounds read the runs that the rehearsal has seen, and those last only as long as the history.
         // Only the difference's keys are met again, and it may lack those of the merged rows that are kept.
         if (rehearsal == null
+                || rehearsal.rebased().terms().sender() != nothing.terms().sender()
                 || table.hasOtherColumnsThan(rehearsal.table())
                 || (replacement.mergedRows().kept() > 0
                         && (replacement.file().differences().isEmpty()

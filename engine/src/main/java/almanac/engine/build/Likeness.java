@@ -272,7 +272,7 @@ public final class Likeness {
     }
 
     private boolean begin(Table table, Schema schema) {
-        if (!previous.isSound()) {
+        if (!previous.seemsSound(table)) {
             stopSince("the store didn't show that it has all of the last one");
         } else if (!hasRowFilesOfBase(table)) {
             stopSince("the last one has been written anew since its base");

@@ -5,11 +5,14 @@ import almanac.engine.admit.Charge;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadPlan;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Tasks;
+import almanac.format.keyed.FileRef;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +38,8 @@ public final class PreviousFile implements AutoCloseable {
     private final Node node;
     private final LocalTables tables;
     private final TableName name;
-    private final Damage.Check check;
+    private final Upload upload;
+    private final Damage.Check sinceStart;
     private @Nullable Open open;
     private @Nullable Charge listing;
     private boolean isClosed;
@@ -46,16 +50,38 @@ public final class PreviousFile implements AutoCloseable {
         this.damage = node.damage();
         this.tables = tables;
         this.name = upload.table();
-        this.check = checkFor(upload);
+        this.upload = upload;
+        this.sinceStart = new Damage.Check(node.nowMillis());
     }
 
-    /** How the table is checked before an upload rests on it. Asking to overwrite is the cure for damage, so it must find all. */
-    public static Damage.Check checkFor(Upload upload) {
-        return Boolean.TRUE.equals(upload.options().overwriteEdits()) ? Damage.Check.WHOLE : Damage.Check.LAST_BYTE;
+    /** How the files that the upload keeps are checked. A replace could do without them, so it reads them whole. */
+    public Damage.Check checkOf(List<FileRef> kept) {
+        if (!upload.plan().commits()) {
+            return Damage.Check.LAST_BYTE;
+        }
+        return upload.plan() instanceof UploadPlan.Merge ? Damage.Check.ofLate(node.nowMillis(), kept) : sinceStart;
     }
 
-    /** Whether the store is known to have all of the table. */
-    boolean isSound() {
+    /** Whether the store has lost any of the table. */
+    public boolean isDamaged(Table table) {
+        return damage.survey(name, checkOf(table.files())) != null;
+    }
+
+    /**
+     * Whether the arriving rows may be compared with the table's. The builder that will commit reads it whole meanwhile. Asking to
+     * overwrite is the cure for damage, so such an upload waits for that.
+     */
+    boolean seemsSound(Table table) {
+        if (Boolean.TRUE.equals(upload.options().overwriteEdits())) {
+            return isSound(sinceStart);
+        }
+        if (upload.progress().builder().equals(node.id())) {
+            node.scheduler().start("check the previous file", () -> isSound(checkOf(table.files())));
+        }
+        return isSound(Damage.Check.LAST_BYTE);
+    }
+
+    private boolean isSound(Damage.Check check) {
         return Tasks.attempt("check the previous file", () -> {
             if (damage.survey(name, check) != null) {
                 throw Damage.error();
@@ -65,7 +91,7 @@ public final class PreviousFile implements AutoCloseable {
 
     /** False if this builder can't open it, or if the store has lost any of the table. */
     boolean tryToOpen(Table table) {
-        return isSound() && Tasks.attempt("open the previous file", () -> open(table));
+        return isSound(checkOf(table.files())) && Tasks.attempt("open the previous file", () -> open(table));
     }
 
     /** Begins to open it, and to list its keys that have no number, so that the first use needn't wait. */

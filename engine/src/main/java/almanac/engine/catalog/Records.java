@@ -156,7 +156,7 @@ final class Records {
 
     Stream<Change> share(@Nullable String holder) {
         Stream<Change> common = otherKeys.stream()
-                .filter(key -> holder == null || !key.startsWith(LastRead.FAMILY.prefix()))
+                .filter(key -> holder == null || !Shares.isInNoShare(key))
                 .map(key -> {
                     Stored stored = requireNonNull(others.get(key));
                     return new Change(key, stored.generation, stored.bytes);

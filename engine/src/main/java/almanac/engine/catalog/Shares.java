@@ -70,11 +70,15 @@ public final class Shares {
             if (pointer != null) {
                 notices.accept(new Notice(revision, pointer, holders(pointerKey), Notice.Kind.REPEATED));
             }
-        } else if (change.key().startsWith(LastRead.FAMILY.prefix())) {
+        } else if (isInNoShare(change.key())) {
             notices.accept(new Notice(revision, change, List.of(), Notice.Kind.QUIET));
         } else {
             notices.accept(new Notice(revision, change, null, Notice.Kind.PUBLIC));
         }
+    }
+
+    static boolean isInNoShare(String key) {
+        return key.startsWith(LastRead.FAMILY.prefix()) || key.startsWith(Exports.FAMILY.prefix());
     }
 
     /** Takes in a record of the map that the store starts from. */
@@ -92,7 +96,7 @@ public final class Shares {
         for (Change record : records) {
             if (record.key().startsWith(Pointer.FAMILY.prefix())) {
                 pointers.put(record.key(), record);
-            } else if (!record.key().startsWith(LastRead.FAMILY.prefix())) {
+            } else if (!isInNoShare(record.key())) {
                 (record.key().startsWith(Placement.FAMILY.prefix()) ? placements : common).add(record);
             }
         }

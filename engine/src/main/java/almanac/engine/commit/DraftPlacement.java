@@ -1,5 +1,6 @@
 package almanac.engine.commit;
 
+import almanac.engine.catalog.Exports;
 import almanac.engine.catalog.LastRead;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Versioned;
@@ -131,7 +132,8 @@ record DraftPlacement(Node node, Draft draft) {
     void remove() {
         draft.transaction()
                 .replace(record(), null)
-                .delete(LastRead.FAMILY, draft.name().toString());
+                .delete(LastRead.FAMILY, draft.name().toString())
+                .delete(Exports.FAMILY, draft.name().toString());
     }
 
     /** Makes the swap depend on them, since the mirror may be behind. */

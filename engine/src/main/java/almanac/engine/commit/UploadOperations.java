@@ -2,6 +2,7 @@ package almanac.engine.commit;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Deadlines;
+import almanac.engine.catalog.Exports;
 import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
@@ -183,6 +184,7 @@ final class UploadOperations {
             if (!file.suits(upload, table)
                     || table.base().replacedAt() > upload.base()
                     || table.standing().meetsFiles()
+                    || (!table.snapshot().edits().isEmpty() && isExport(file))
                     || upload.checks().guardsChanges(table, LeftOut.NONE)
                     || Run.bytes(table.snapshot().edits()) > node.sizes().inlineMergeBytes()) {
                 return null;
@@ -206,6 +208,14 @@ final class UploadOperations {
         return replaceBase(upload, work, file.digest());
     }
 
+    /** Makes the swap depend on the answer, since the mirror may be behind. */
+    private boolean isExport(SmallFile file) {
+        Versioned<Exports> exports =
+                node.catalog().read(Exports.FAMILY, draft.name().toString());
+        draft.transaction().require(exports.unchanged());
+        return exports.value() != null && exports.get().find(file.digest()).isPresent();
+    }
+
     /** An attempt that was cut short has bound its base to the key, whichever way the file comes next. A sync names that of its failed pass. */
     private long baseFor(Upload asked, @Nullable Remembered earlier) {
         long own = earlier != null && earlier.outcome() instanceof Outcome.Opened cutShort
@@ -227,8 +237,9 @@ final class UploadOperations {
         if (origin == null || at == null) {
             return upload.startingFrom(null);
         }
+        long writtenMillis = at.millis() - asked.options().ruleOptions().ageMillis();
         long lapsedMillis =
-                table.standing().lapsedAt(at.millis(), upload.policy().effectiveMergeHours());
+                table.standing().lapsedAt(writtenMillis, upload.policy().effectiveMergeHours());
         return upload.startingFrom(origin.opened(new Origin.Opening(version, table.version()), at, lapsedMillis));
     }
 

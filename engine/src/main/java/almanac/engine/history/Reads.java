@@ -1,13 +1,17 @@
 package almanac.engine.history;
 
 import almanac.engine.admit.Charge;
+import almanac.engine.catalog.Exports;
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.storage.LocalTables;
+import almanac.engine.task.Permits;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.EntryTags;
 import almanac.format.snapshot.Base;
@@ -17,10 +21,12 @@ import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +107,9 @@ public final class Reads {
     }
 
     private final Node node;
+    /** One table's exports take turns, since their swaps would refuse each other. */
+    private final List<Permits> exportNotes;
+
     private final History history;
     private final LocalTables local;
     private final Consumer<TableName> onRead;
@@ -111,6 +120,9 @@ public final class Reads {
         this.onRead = onRead;
         this.local = local;
         this.node = node;
+        this.exportNotes = Stream.generate(() -> new Permits(node.scheduler(), 1))
+                .limit(64)
+                .toList();
         this.history = history;
         this.uploadedRows = new UploadedRows(node, history, local);
     }
@@ -280,15 +292,15 @@ public final class Reads {
         }
     }
 
-    /** Writes all rows of a version, or of the latest. An exception after {@code begin} means that they are incomplete. */
-    public void export(TableName name, @Nullable Long version, Output output, Charge charge) {
+    /** Writes all rows of a version, or of the latest, and returns that. An exception after {@code begin} means that they are incomplete. */
+    public Table export(TableName name, @Nullable Long version, Output output, Charge charge) {
         history.chargeBase(name, charge);
         Table latest = version == null ? history.existing(name) : history.latest(name);
         long wanted = version == null ? latest.version() : version;
         onRead.accept(name);
         Table exported = wanted == latest.version() ? latest : history.at(name, wanted);
         if (exported.exists() && !output.wants(wanted, exported.schema())) {
-            return;
+            return exported;
         }
         // Before the pin, which is a write to the log.
         Export export = new Export(node, exported, charge);
@@ -300,6 +312,32 @@ public final class Reads {
                     }
                     return true;
                 });
+            }
+        });
+        return exported;
+    }
+
+    /** Has the table recognise a file with that digest as its export. It must come before the export's end is sent. */
+    public void noteExport(TableName name, Table exported, String digest) {
+        if (Level.of(node.catalog()) < Exports.LEVEL) {
+            return;
+        }
+        exportNotes.get(Math.floorMod(name.hashCode(), exportNotes.size())).with(() -> {
+            saveExport(name, exported, digest);
+            return true;
+        });
+    }
+
+    private void saveExport(TableName name, Table exported, String digest) {
+        node.catalog().update(transaction -> {
+            Versioned<Exports> record = node.catalog().read(Exports.FAMILY, name.toString());
+            Exports before = Objects.requireNonNullElse(record.value(), Exports.NONE);
+            Exports after = before.and(digest, exported.standing().lastMillis());
+            Table now = node.table(name);
+            if (!after.equals(before)
+                    && now.exists()
+                    && now.lineage().purgedAt() <= exported.lineage().purgedAt()) {
+                transaction.replace(record, after);
             }
         });
     }

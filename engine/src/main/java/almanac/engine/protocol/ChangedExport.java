@@ -18,10 +18,12 @@ import almanac.engine.rebase.MergedRows;
 import almanac.engine.rebase.Preview;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Replacement;
+import almanac.engine.storage.Damage;
 import almanac.engine.storage.LocalTables;
 import almanac.format.cells.Cells;
 import almanac.format.cells.Columns;
 import almanac.format.cells.Schema;
+import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
@@ -72,7 +74,8 @@ public record ChangedExport(
         upload.checks().checkRows(export.baseRows(), preview.removed(), file);
         gathered.checkLimits(preview);
         // The edits keep all of the table's files, and this node may still have what the store has lost.
-        node.damage().requireSound(upload.table(), node.table(upload.table()).files());
+        List<FileRef> kept = node.table(upload.table()).files();
+        node.damage().requireSound(upload.table(), kept, Damage.Check.ofLate(node.nowMillis(), kept));
         return export;
     }
 

@@ -10,6 +10,7 @@ import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Lineage;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param mergedMillis the time of its last merge
  * @param lapsedMillis the hours of its merges up to this time had ended at the opening
  * @param openedAt null in a record of 0.3.0
+ * @param isExport whether its file has turned out to be one of the table's {@link almanac.engine.catalog.Exports}
  */
 public record Origin(
         long merges,
@@ -34,7 +36,8 @@ public record Origin(
         @Nullable FileRef base,
         long mergedMillis,
         long lapsedMillis,
-        @Nullable OpenedAt openedAt) {
+        @Nullable OpenedAt openedAt,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isExport) {
     /**
      * The table's versions when the upload was opened, whatever base it declared.
      *
@@ -55,7 +58,24 @@ public record Origin(
                 base,
                 mergedMillis,
                 Math.min(lapsed, mergedMillis),
-                at);
+                at,
+                false);
+    }
+
+    /** For a file that is an export. The merges after {@code lapsed} stand against it, whatever their hours. */
+    Origin ofExport(long lapsed) {
+        return new Origin(
+                merges,
+                purges,
+                rows,
+                rowsAsSent,
+                endsWithLineBreak,
+                opening,
+                base,
+                mergedMillis,
+                Math.min(lapsed, lapsedMillis),
+                openedAt,
+                true);
     }
 
     static Origin of(Base base, long purges) {
@@ -70,7 +90,8 @@ public record Origin(
                 null,
                 base.lineage().standing().lastMillis(),
                 0,
-                null);
+                null,
+                false);
     }
 
     private static Origin of(Upload upload, Table then, long purges) {
@@ -90,7 +111,8 @@ public record Origin(
                 keeps ? stored : null,
                 counts.mergedMillis,
                 0,
-                null);
+                null,
+                false);
     }
 
     /** The table at a replace's base, of which only the columns, the file and the merges are of any use. Null if that is gone. Tasks only. */
@@ -123,7 +145,7 @@ public record Origin(
         if (upload.plan() instanceof UploadPlan.Restore
                 && base == lineage.tenure().version()) {
             // No guard holds an undo.
-            return new Origin(lineage.tenure().merges(), lineage.purges(), 0, 0, false, null, null, 0, 0, null);
+            return new Origin(lineage.tenure().merges(), lineage.purges(), 0, 0, false, null, null, 0, 0, null, false);
         }
         try {
             Table then = base == 0 ? new Table(current.snapshot(), Base.NONE) : history.recorded(current, base);

@@ -124,6 +124,11 @@ public record RuleOptions(
         return Deliveries.firstSeenAt(ifSource, source);
     }
 
+    /** For a sync's upload, how long before its opening the source says that the file was written. Otherwise 0. */
+    public long ageMillis() {
+        return Deliveries.ageSeconds(ifSource, source) * 1000;
+    }
+
     /** The field of a refusal that says that the renames don't fit the table's columns. */
     static final String RENAME = "rename";
 

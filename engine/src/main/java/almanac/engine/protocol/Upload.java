@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Exports;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Placement;
@@ -399,13 +400,22 @@ public record Upload(
      */
     public Terms terms(SteadyClock.Reading now) {
         double settleMillis = policy.effectiveSettleHours() * 3_600_000;
-        return new Terms(
+        Terms terms = new Terms(
                 base,
                 earlier(),
                 policy.effectiveOnClash(),
                 settleMillis == 0 ? 0 : Math.round(settleMillis + now.doubtMillis()),
                 now.millis() + now.doubtMillis(),
                 request.sender());
+        return origin != null && origin.isExport() ? terms.settlingNothing() : terms;
+    }
+
+    /** Once its file is known to be that export of the table. The merges that came after the export are newer than it. */
+    public Upload ofExport(Exports.Export export, Table current) {
+        long lapsedMillis = policy.effectiveMergeHours() == 0
+                ? Long.MAX_VALUE
+                : Math.max(export.mergedMillis(), current.standing().lapsedMillis());
+        return origin == null ? this : startingFrom(origin.ofExport(lapsedMillis));
     }
 
     /** On which a replace meets the merges up to its base. */

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,12 +37,25 @@ public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
     private static final int READS_AT_ONCE = 32;
     private static final int WHOLE_READS_AT_ONCE = 4;
 
-    /** How a file that is an object of its own is checked. One in a pack is always read whole. */
-    public enum Check {
-        /** Finds a file that is gone, or in which the store has found damage. */
-        LAST_BYTE,
+    /**
+     * How a file that is an object of its own is checked. One in a pack is always read whole.
+     *
+     * @param wholeSinceMillis it is read whole, unless this node has begun to do so at that time or later
+     */
+    public record Check(long wholeSinceMillis) {
+        /** Finds a file that is gone, or in which the store or this node has found damage. */
+        public static final Check LAST_BYTE = new Check(Long.MIN_VALUE);
         /** Also finds damage that nobody has met yet. */
-        WHOLE
+        public static final Check WHOLE = new Check(Long.MAX_VALUE);
+
+        private static final int RECHECKED_BYTES_PER_MILLI = 1024;
+        private static final long LONGEST_MILLIS = 3_600_000;
+
+        /** For writes that come too often to read so many bytes each: it rereads a MiB a second, and everything within an hour. */
+        public static Check ofLate(long nowMillis, List<FileRef> files) {
+            long bytes = files.stream().mapToLong(FileRef::length).sum();
+            return new Check(nowMillis - Math.min(LONGEST_MILLIS, bytes / RECHECKED_BYTES_PER_MILLI));
+        }
     }
 
     /**
@@ -109,8 +123,8 @@ public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
     }
 
     /** Throws {@code TABLE_DAMAGED} if the store has lost any of those files, and the table names it. */
-    public void requireSound(TableName name, List<FileRef> some) {
-        Set<FileRef> lost = lostAmong(some, Check.LAST_BYTE);
+    public void requireSound(TableName name, List<FileRef> some, Check check) {
+        Set<FileRef> lost = lostAmong(some, check);
         Loss loss = lost.isEmpty() ? null : survey(name);
         if (loss != null && !Collections.disjoint(loss.files(), lost)) {
             throw error();
@@ -159,38 +173,49 @@ public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
     }
 
     private @Nullable Table read(Versioned<Pointer> pointer) {
-        byte[] bytes = pointer.value() == null ? null : probe(pointer.get().snapshot(), true, Lane.PROMPT);
+        byte[] bytes = pointer.value() == null ? null : probe(pointer.get().snapshot());
         if (bytes == null) {
             return null;
         }
         Snapshot snapshot = Snapshot.decode(bytes);
-        byte[] base = probe(snapshot.base(), true, Lane.PROMPT);
+        byte[] base = probe(snapshot.base());
         return base == null ? null : new Table(snapshot, Base.decode(base));
     }
 
     /** Those that can't be read. They are lost only if the store owed them all the while. */
     public Set<FileRef> lostAmong(List<FileRef> all, Check check) {
-        boolean whole = check == Check.WHOLE;
         Set<FileRef> lost = new HashSet<>();
-        Tasks.forEach(scheduler, all.size(), whole ? WHOLE_READS_AT_ONCE : READS_AT_ONCE, index -> {
-            FileRef file = all.get(index);
-            if (probe(file, whole || !(file.address() instanceof Address.Stored), whole ? Lane.BULK : Lane.PROMPT)
-                    == null) {
+        Tasks.forEach(scheduler, all.size(), READS_AT_ONCE, index -> {
+            if (!isGiven(() -> ask(all.get(index)))) {
+                lost.add(all.get(index));
+            }
+        });
+        List<FileRef> unread = all.stream()
+                .filter(file -> !lost.contains(file) && (!check.equals(Check.LAST_BYTE) || files.isSuspect(file)))
+                .toList();
+        Tasks.forEach(scheduler, unread.size(), WHOLE_READS_AT_ONCE, index -> {
+            FileRef file = unread.get(index);
+            if (file.address() instanceof Address.Stored at
+                    && !isGiven(
+                            () -> files.checkWhole(file, at, check.wholeSinceMillis(), scheduler.monotonicMillis()))) {
                 lost.add(file);
             }
         });
         return lost;
     }
 
+    private CompletableFuture<byte[]> ask(FileRef file) {
+        return file.address() instanceof Address.Stored
+                ? files.range(file, file.length() - 1, 1, Lane.PROMPT)
+                : files.readOnce(file, Lane.PROMPT);
+    }
+
+    private boolean isGiven(Supplier<CompletableFuture<?>> read) {
+        return unlessLost(() -> scheduler.await(read.get().thenApply(_ -> true))) != null;
+    }
+
     /** Null if the file is lost. */
-    private byte @Nullable [] probe(FileRef file, boolean whole, Lane lane) {
-        try {
-            return scheduler.await(whole ? files.readOnce(file, lane) : files.range(file, file.length() - 1, 1, lane));
-        } catch (RuntimeException e) {
-            if (isLoss(e)) {
-                return null;
-            }
-            throw e;
-        }
+    private byte @Nullable [] probe(FileRef file) {
+        return unlessLost(() -> scheduler.await(files.readOnce(file, Lane.PROMPT)));
     }
 }

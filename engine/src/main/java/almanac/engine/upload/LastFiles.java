@@ -1,7 +1,6 @@
 package almanac.engine.upload;
 
 import almanac.engine.build.NextShards;
-import almanac.engine.build.PreviousFile;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
@@ -22,6 +21,7 @@ import almanac.engine.protocol.Received;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
+import almanac.engine.storage.Damage;
 import almanac.engine.task.Tasks;
 import almanac.format.snapshot.Table;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -169,7 +169,7 @@ public final class LastFiles {
                                 table,
                                 upload.columns().schemaFor(table, table.schema().columns()))
                 || (known.rows() == 0 && !upload.options().allowEmpty())
-                || node.damage().survey(upload.table(), PreviousFile.checkFor(upload)) != null) {
+                || node.damage().survey(upload.table(), Damage.Check.WHOLE) != null) {
             throw unknown();
         }
         return new Contents.Digest(known, table);

@@ -5,11 +5,11 @@ import almanac.engine.admit.OpenAttempt;
 import almanac.engine.build.Arrivals;
 import almanac.engine.build.HeadStart;
 import almanac.engine.build.NextShards;
-import almanac.engine.build.PreviousFile;
 import almanac.engine.build.RowFileJoiner;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Staging;
 import almanac.engine.build.Workshop;
+import almanac.engine.catalog.Exports;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.ErrorCode;
@@ -50,6 +50,7 @@ import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,11 +97,11 @@ final class UploadWorkflow {
     private final CatchUp catchUp;
     private final Arrivals arrivals;
     private final Staging staging;
-    private final Upload upload;
-    private final NextFile next;
     private final PointerStore.Condition guard;
     private final MergePause pause;
     private final ReviewedFiles reviewed;
+    private Upload upload;
+    private NextFile next;
     private @Nullable String digest;
     private Outcome.@Nullable BytesRead bytesRead;
 
@@ -118,7 +119,12 @@ final class UploadWorkflow {
         this.pause = new MergePause(node, upload.table());
         this.arrivals = arrivals;
         this.staging = arrivals.staging;
-        this.next = new NextFile(node, workshop, upload, arrivals, objects, this::checkedTable);
+        this.next = nextFile();
+        arrivals.headStart.goOnAs(upload);
+    }
+
+    private NextFile nextFile() {
+        return new NextFile(node, workshop, upload, arrivals, objects, this::checkedTable);
     }
 
     Upload upload() {
@@ -188,6 +194,7 @@ final class UploadWorkflow {
 
     /** Sees the upload to its end. It starts over from its rows if the columns change meanwhile, and so does a merge that is overtaken. */
     Outcome commit(Contents contents) {
+        recogniseExport(contents);
         List<PointerStore.Condition> pins = contents instanceof Contents.Version version
                 ? List.of(version.source().claim().guard())
                 : List.of();
@@ -207,6 +214,30 @@ final class UploadWorkflow {
                 pause.begin();
             }
         }
+    }
+
+    /** The record learns of it only if the upload comes into review. Any other attempt finds it out again. */
+    private void recogniseExport(Contents contents) {
+        String ofFile = upload.whole() != null
+                ? upload.whole().digest()
+                : contents instanceof Contents.Parts sent && sent.parts().size() == 1
+                        ? sent.parts().getFirst().totals().digest()
+                        : digest;
+        Table table = checkedTable();
+        boolean matters = !table.snapshot().edits().isEmpty()
+                || (upload.plan() instanceof UploadPlan.Replace
+                        && table.standing().meetsFiles());
+        if (ofFile == null || !matters || upload.level() < Exports.LEVEL) {
+            return;
+        }
+        // An export that is piped into its upload ends after the opening.
+        node.catalog().sync();
+        Exports exports = node.catalog().get(Exports.FAMILY, upload.table().toString());
+        Optional.ofNullable(exports).flatMap(all -> all.find(ofFile)).ifPresent(export -> {
+            upload = upload.ofExport(export, table);
+            next = nextFile();
+            arrivals.headStart.goOnAs(upload);
+        });
     }
 
     /** Builds the file of an upload in review once more. */
@@ -346,7 +377,7 @@ final class UploadWorkflow {
     }
 
     private boolean isDamaged() {
-        return node.damage().survey(upload.table(), PreviousFile.checkFor(upload)) != null;
+        return arrivals.previous.isDamaged(node.table(upload.table()));
     }
 
     /** With the merges so far in its file, which may then turn out to be the table's. */
@@ -479,10 +510,8 @@ final class UploadWorkflow {
         Set<FileRef> next = new HashSet<>(content.file().files());
         Stream.concat(content.notes().stream(), rebased.editsOver(table, replacement).stream())
                 .forEach(run -> next.addAll(run.files()));
-        node.damage()
-                .requireSound(
-                        upload.table(),
-                        table.files().stream().filter(next::contains).toList());
+        List<FileRef> kept = table.files().stream().filter(next::contains).toList();
+        node.damage().requireSound(upload.table(), kept, arrivals.previous.checkOf(kept));
         return work;
     }
 

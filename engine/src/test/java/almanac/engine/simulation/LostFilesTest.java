@@ -5,6 +5,7 @@ import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
@@ -15,6 +16,7 @@ import almanac.engine.upload.LastFiles;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
 import almanac.format.snapshot.Table;
+import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -86,16 +88,71 @@ class LostFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {KEYED_ROWS, ROWS})
-    void mergeIntoALostFileIsRefused(int rows) {
+    @CsvSource({"GONE,60", "GONE,1000", "BAD_BLOCK,60", "BAD_BLOCK,1000"})
+    void mergeIntoADamagedFileIsRefused(Fault fault, int rows) {
         Scene.aged(scene -> {
             scene.replace("", file(rows, VALUE));
-            inflict(scene, Fault.GONE, dataFile(scene));
+            inflict(scene, fault, dataFile(scene));
 
             assertRefused(ErrorCode.TABLE_DAMAGED, () -> scene.replace("mode=merge", "id,a", "k1,merged"));
 
             assertThat(table(scene).version()).isEqualTo(1);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60,false", "60,true", "1000,false", "1000,true"})
+    void replaceNeverRestsOnABadBlockAndMendsItByTheSecondTry(int rows, boolean isChanged) {
+        Scene.aged(scene -> {
+            String[] lines = file(rows, VALUE);
+            scene.replace("", lines);
+            scene.replace("", lines);
+            scene.patch("k1", "a=edited");
+            FileRef damaged = dataFile(scene);
+            inflict(scene, Fault.BAD_BLOCK, damaged);
+            if (isChanged) {
+                lines[rows / 2] += "z";
+            }
+
+            try {
+                scene.replace("", lines);
+            } catch (AlmanacException first) {
+                assertThat(first.code()).isEqualTo(ErrorCode.TABLE_DAMAGED);
+                scene.replace("", lines);
+            }
+
+            assertThat(table(scene).base().files()).doesNotContain(damaged);
+            assertThat(scene.rows()).hasSize(rows).anyMatch(row -> row.contains("edited"));
+        });
+    }
+
+    @Test
+    void fileIsNotRepeatedByItsDigestOverABadBlock() {
+        Scene.aged(scene -> {
+            String[] lines = file(ROWS, VALUE);
+            scene.replace("", lines);
+            inflict(scene, Fault.BAD_BLOCK, dataFile(scene));
+
+            assertRefused(ErrorCode.FILE_UNKNOWN, () -> repeat(scene, scene.upload(TABLE, "", lines)));
+        });
+    }
+
+    @Test
+    @KnownBug("commits-on-lost-files")
+    void editOverABadBlockIsRefused() {
+        Scene.aged(scene -> {
+            scene.replace("", file(ROWS, VALUE));
+            inflict(scene, Fault.BAD_BLOCK, dataFile(scene));
+
+            assertRefused(ErrorCode.TABLE_DAMAGED, () -> scene.patch("k1", "a=edited"));
+        });
+    }
+
+    private static void repeat(Scene scene, Ask ask) {
+        String digest =
+                scene.call(engine -> new LastFiles(engine.node()).of(TABLE)).digest();
+        scene.call(
+                engine -> engine.builder().uploads().repeat(TABLE, ask.caller, ask.options(), digest, Encoding.PLAIN));
     }
 
     @ParameterizedTest
@@ -107,15 +164,9 @@ class LostFilesTest {
             scene.replace("", lines);
             FileRef damaged = dataFile(scene);
             inflict(scene, Fault.BAD_BLOCK, damaged);
-            String digest =
-                    scene.call(engine -> new LastFiles(engine.node()).of(TABLE)).digest();
             Ask ask = scene.upload(TABLE, "overwrite_edits=true", lines);
 
-            assertRefused(
-                    ErrorCode.FILE_UNKNOWN,
-                    () -> scene.call(engine -> engine.builder()
-                            .uploads()
-                            .repeat(TABLE, ask.caller, ask.options(), digest, Encoding.PLAIN)));
+            assertRefused(ErrorCode.FILE_UNKNOWN, () -> repeat(scene, ask));
             scene.send(ask);
 
             assertThat(table(scene).base().files()).doesNotContain(damaged);

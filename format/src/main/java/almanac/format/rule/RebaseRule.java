@@ -359,7 +359,8 @@ public final class RebaseRule {
         }
         boolean asBefore = compared.wasBefore(fresh.bytes, file);
         boolean goesBack = (note.agrees() && asBefore) || note.agreedBy.wasFormer(fresh.bytes, file);
-        if (!goesBack && !isOfLaterMerge && note.agreedBy.includes(terms.sender()) && maySettle) {
+        boolean isOfSender = !isOfLaterMerge && terms.sender() != Terms.NOBODY;
+        if (!goesBack && isOfSender && note.agreedBy.includes(terms.sender()) && maySettle) {
             return Verdict.SETTLES;
         }
         if (asBefore && !note.agrees() && !note.clash) {

@@ -15,7 +15,7 @@ public record Terms(long base, Earlier earlier, OnClash onClash, long settleMill
     /** The sender of every upload up to release 0.3.0, whose agreements anybody can settle. */
     static final long EVERYBODY = 0;
 
-    /** Agrees in the place of a replace's sender, with a row that a later merge put into its file. No sender has an even number. */
+    /** Agrees in the place of an upload's sender, with a row that a later merge put into its file, or with an export. No sender has an even number. */
     static final long NOBODY = 2;
 
     /** What becomes of the edits at or before the base. */
@@ -34,6 +34,11 @@ public record Terms(long base, Earlier earlier, OnClash onClash, long settleMill
         EDIT,
         FILE,
         REFUSE
+    }
+
+    /** For a file that has the edits' values from the table itself. */
+    public Terms settlingNothing() {
+        return new Terms(base, earlier, onClash, Long.MAX_VALUE / 2, nowMillis, NOBODY);
     }
 
     /** The enums are stored by position, so a new constant goes last. */

@@ -21,8 +21,9 @@ public record Deliveries(String source, String syncNote, long replacedMillis, lo
     /** As every release's sync writes them: a UUID, a digest of the source's address, and more. */
     private static final Pattern TAG_OF_SYNC = Pattern.compile("[0-9a-f-]{36} [0-9a-f]{32} [0-9a-f]{32}[ :].*");
 
-    /** A sync's {@code if_source}: the first word of its note, and maybe {@link #firstSeenAt}. */
-    private static final Pattern CONDITION_OF_SYNC = Pattern.compile("sync_note:(\\S*)(?: (\\d{1,18}))?");
+    /** A sync's {@code if_source}: the first word of its note, and maybe {@link #firstSeenAt} and {@link #ageSeconds}. */
+    private static final Pattern CONDITION_OF_SYNC =
+            Pattern.compile("sync_note:(\\S*)(?: (\\d{1,18}))?(?: age=(\\d{1,12}))?");
 
     /**
      * Whether an upload with that tag finds its {@code if_source}. A sync names the first word of its note instead of the table's tag,
@@ -38,6 +39,13 @@ public record Deliveries(String source, String syncNote, long replacedMillis, lo
         MatchResult ofSync = conditionOfSync(wanted, tag);
         String version = ofSync == null ? null : ofSync.group(2);
         return version == null ? null : Long.valueOf(version);
+    }
+
+    /** For a sync's upload, how old its file was when the pass saw it. Otherwise 0. */
+    public static long ageSeconds(@Nullable String wanted, @Nullable String tag) {
+        MatchResult ofSync = conditionOfSync(wanted, tag);
+        String age = ofSync == null ? null : ofSync.group(3);
+        return age == null ? 0 : Long.parseLong(age);
     }
 
     private static @Nullable MatchResult conditionOfSync(@Nullable String wanted, @Nullable String tag) {

@@ -1,5 +1,6 @@
 package almanac.server.http;
 
+import almanac.engine.catalog.Exports;
 import almanac.engine.catalog.Identity;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.RangeAnswer;
@@ -7,6 +8,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
 import almanac.engine.node.Node;
 import almanac.format.cells.Schema;
+import almanac.readers.parse.FileDigest;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerResponse;
@@ -14,6 +16,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,9 @@ final class ExportStream implements Reads.Output, AutoCloseable {
 
     /** Of all but the version that decides the rows. */
     private final long choices;
+
+    private final FileDigest digest = new FileDigest();
+    private final AtomicLong rows = new AtomicLong();
 
     private volatile @Nullable ReplyCoding coding;
     private volatile long version;
@@ -88,6 +95,7 @@ final class ExportStream implements Reads.Output, AutoCloseable {
         if (addsLengths) {
             slice = slice.withLengths();
         }
+        rows.addAndGet(slice.keys().size());
         return format.format(slice.schema(), slice.keys(), slice.cells());
     }
 
@@ -96,13 +104,16 @@ final class ExportStream implements Reads.Output, AutoCloseable {
         return send(() -> coded(format.next(formatted), false));
     }
 
-    /** Sends what a task writes to it. */
-    CompletableFuture<Reply> from(Runnable writeRows) {
+    /** Sends what a task writes to it. That returns who is to learn the file's digest, if that tells it from any source's file. */
+    CompletableFuture<Reply> from(Supplier<Consumer<String>> writeRows) {
         return exchange.capacity
                 .run(() -> {
                     try (ExportStream _ = this) {
-                        writeRows.run();
+                        Consumer<String> onDigest = writeRows.get();
                         node.await(finish());
+                        if (rows.get() >= Exports.LEAST_ROWS) {
+                            onDigest.accept(digest.finish());
+                        }
                         return this;
                     }
                 })
@@ -153,6 +164,7 @@ final class ExportStream implements Reads.Output, AutoCloseable {
         }
         unsent = Arrays.copyOfRange(piece, end, piece.length);
         piece = end == piece.length ? piece : Arrays.copyOf(piece, end);
+        digest.add(piece);
         return open == null ? piece : open.pack(piece, isLast);
     }
 

@@ -12,6 +12,7 @@ import almanac.engine.history.RowQuery;
 import almanac.format.cells.ColumnChange;
 import almanac.format.keyed.EntryTags;
 import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.Table;
 import almanac.readers.options.Fields;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
@@ -226,7 +227,10 @@ final class HistoryRoutes {
         TableName table = exchange.table();
         Long version = exchange.options().number("version");
         ExportStream stream = new ExportStream(exchange, table, null, engine.node());
-        return stream.from(() -> engine.reads().export(table, version, stream, exchange.charge()));
+        return stream.from(() -> {
+            Table exported = engine.reads().export(table, version, stream, exchange.charge());
+            return digest -> engine.reads().noteExport(table, exported, digest);
+        });
     }
 
     private Map<String, Object> commit(Reads.Committed committed) {

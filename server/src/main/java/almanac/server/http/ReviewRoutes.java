@@ -59,8 +59,10 @@ final class ReviewRoutes {
         TableName table = exchange.table();
         long upload = UploadRoutes.id(exchange);
         ExportStream stream = new ExportStream(exchange, table, Ids.text(upload), engine.node());
-        return stream.from(
-                () -> reviews().export(table, exchange.grant().credential(), upload, stream, exchange.charge()));
+        return stream.from(() -> {
+            reviews().export(table, exchange.grant().credential(), upload, stream, exchange.charge());
+            return digest -> engine.reads().noteExport(table, engine.node().table(table), digest);
+        });
     }
 
     private CompletableFuture<Reply> approve(Exchange exchange) {
