@@ -1,7 +1,7 @@
 # `undelete` ignored the edits that shared its commit
 
-Names: rules4-3
-State: fixed
+Names: rules4-3, try-merges-5, try-merges-6
+State: open. The reported cases are fixed, and one is left
 
 ## Who found it
 
@@ -17,15 +17,19 @@ An undeletion is judged by the key's entry in the last version, and by the histo
 
 ## Fix
 
-In a table with rules, a deletion or an undeletion of a key that its commit has already edited is left to the next commit. So the history has each row that was deleted.
-Keeping such rows in the draft would have mended only an undeletion in the same commit, and not a later one.
+In a table with rules, an undeletion of a key that its commit has already edited is left to the next commit.
 
-If the rules came after the deletion, the deleted row is the one that the history shows before it. No reader saw any other.
+## What is left
+
+If a key is edited and deleted in one commit, the history has only the row from before that commit. An undeletion brings that one back past the rules. It is the last row that any reader saw, but not the one that was deleted.
+
+The first fix also left such a deletion to the next commit. A tester, which is a model, showed that this can't part an atomic batch (try-merges-5), and that it cost a stream of short-lived keys a commit each (try-merges-6): 5,000 pairs took 21 s in place of 0.9, and most got 503. So that half was undone.
+A whole fix would mark the deletion as following an edit in its own commit, which is a change of format.
 
 ## Cost
 
-Under rules, a key that is put and deleted by turns takes a commit for each deletion.
+Under rules, an undeletion may take a commit of its own.
 
 ## Test
 
-`ManyEditsTest.undeletionGoesByItsKeysLastEditInTheSameRequest`, which fails on 23e23281.
+`ManyEditsTest.undeletionGoesByItsKeysLastEditInTheSameRequest`, which fails on 23e23281. `shortLivedKeysShareACommitUnderRules` guards the rate, and `rowThatWasOverwrittenInItsDeletionsCommitDoesNotComeBackPastTheRules` is expected to fail.

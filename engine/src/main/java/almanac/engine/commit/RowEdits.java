@@ -213,13 +213,10 @@ final class RowEdits {
         return byWrite(outcomes);
     }
 
-    /** An undeletion is judged by the versions before and after its deletion. So under rules, neither shares one with its key's earlier edits. */
+    /** An undeletion is judged by the last version, so under rules it shares none with its key's earlier edits. */
     private boolean needsLaterVersion(List<Edit> edits) {
         return !checks.isEmpty()
-                && !written.isEmpty()
-                && edits.stream()
-                        .anyMatch(edit -> (edit.undeletes() || edit.op() == Edit.Op.DELETE)
-                                && written.containsKey(keyOf(table, edit)));
+                && edits.stream().anyMatch(edit -> edit.undeletes() && written.containsKey(keyOf(table, edit)));
     }
 
     private List<Outcome> byWrite(List<Outcome> ofRequests) {
