@@ -21,6 +21,7 @@ Another model fixed it. Each edit's swap already carries a stamp: the revision t
 It refuses if one is in no folder. It skips the search if every object has a holder that ran on or has proof, so a single restart never makes it.
 
 The stamp in the folder now follows the map even when no objects arrive. So files that are lost more than a second after their table's last write still damage only that table.
+A planned stop stamps the folder too. The first version didn't, and two tests of `FollowingBackupTest` that lose files just after a stop found the node refusing.
 
 The proposal was to sync a stamp before answering each put, and to send it with the swap. That was dropped on paper, and not for its cost. A put is confirmed by two of three nodes, so the swap has only their stamps.
 The third would pass, and the other two would heal from it as lost disks do, without the write.

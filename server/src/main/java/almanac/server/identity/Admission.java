@@ -220,8 +220,15 @@ public final class Admission {
         }
     }
 
+    /** For a planned stop, so that files which are lost afterwards don't look like a rollback of the last second. Blocks. */
+    void stampLast(Catalog catalog, StoreService service) {
+        if (enrolled) {
+            stamp(catalog, service);
+        }
+    }
+
     /** Sets the folder apart from its snapshots so far. A disk that is too full for that must go on, or nothing would free its room. */
-    private void stamp(Catalog catalog, StoreService service) {
+    private synchronized void stamp(Catalog catalog, StoreService service) {
         stampedAtNanos = System.nanoTime();
         long arrivals = service.arrivals();
         FolderTag next = Objects.requireNonNull(tag).at(catalog.revision());

@@ -66,6 +66,7 @@ public final class NodeIdentity implements AutoCloseable {
 
     private final AtomicBoolean isSaving = new AtomicBoolean();
 
+    private volatile Runnable atStop = () -> {};
     private volatile @Nullable String refusal;
     private boolean doubted;
     private int reviews;
@@ -94,6 +95,7 @@ public final class NodeIdentity implements AutoCloseable {
     public void start(Node node, @Nullable StoreService store) {
         Troubles troubles = node.scheduler().troubles();
         if (admission != null && store != null) {
+            atStop = () -> admission.stampLast(node.catalog(), store);
             var _ = threads.scheduleWithFixedDelay(
                     () -> troubles.attempt("settle the store's folder", () -> admission.advance(node, store)),
                     0,
@@ -301,6 +303,7 @@ public final class NodeIdentity implements AutoCloseable {
     @Override
     public void close() throws IOException {
         threads.shutdown();
+        atStop.run();
         witness.save(true);
     }
 
