@@ -1,7 +1,7 @@
 # Late puts and a lost snapshot kept erased bytes in the store
 
-Names: pack-left-out, late-segment-put, changed-seed
-State: fixed
+Names: pack-left-out, late-segment-put, changed-seed, erased-bytes-that-stayed
+State: open. The first three are fixed, but fingerprints of erased cells can be guessed from a backup
 
 ## Who found it
 
@@ -37,3 +37,12 @@ Three in `ErasedBytesTest`, which failed before the fix: `packThatItsSegmentLack
 - Fingerprints of erased cells stay by design (purge-changes-what-files-do.md). The guide now says that they have no secret and reach later backups, and names the digests of recent requests.
   It also says when a later file lets them go. `fingerprintOfAnErasedCellStaysUntilItsKeyIsClearedOrItsDeletionSettles` checks both ways.
 - A cleared entry frees its room late, and that is left as docs/quotas.md describes it. An upload may declare any base in the history, and must meet the clears after that. A purge frees the room at once.
+
+## What is still open
+
+A recovered cluster judges a later file as the lost one would have, and a recovery needs nothing but the backup. So whoever has the backup can recover it, upload a guess, and see whether it counts as a change. No way of hashing helps. A model worked through the two ways out, and built neither:
+
+- A key that is kept apart would have to be given to `recover`, and to outlive rotations. Without it, the next case applies.
+- A backup could note the cells as unknown. After a recovery, a file with a really new value would then get no clash, and an edit that should settle would stay. That trades a leak for wrong rows.
+
+`BackupTargetTest.backupAfterAPurgeCannotConfirmAGuessOfAnErasedCell` shows it, as a known bug.

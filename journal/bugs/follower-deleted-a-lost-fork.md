@@ -1,7 +1,7 @@
 # After a rollback, a follower deleted the lost writes, or mixed two histories
 
-Names: r1-ops-1, r1-ops-4
-State: fixed
+Names: r1-ops-1, r1-ops-4, follower-deleted-a-lost-fork
+State: open. The lost writes are kept now, but so are the purged rows beside them
 
 ## Who found it
 
@@ -26,3 +26,13 @@ A follower loads the whole map once after each cold start. A lost fork's files, 
 ## Test
 
 `FollowingBackupTest.followerThatMissesARollbackSavesTheNewForkAndKeepsTheOld`.
+
+## What is still open
+
+A lost fork's files are the only copy of confirmed writes, and nothing ever erases a purged row in them. A model worked through three fixes, and built none:
+
+- Letting the fork expire after `--keep` hours is a small change. But a cluster can't notice that all its disks were rolled back, so an operator who misses it for a day would lose those writes for good. That is worse than the bug.
+- Leaving the tables that were purged since out of the fork, as a rescue does, loses their lost writes. And a table that was dropped and purged while the follower was stopped looks like one that only the fork had.
+- Erasing only the purged keys is the right fix. It needs the builder's purge to run on a backup's files, and a lasting record of the purged keys, which a second purge must itself erase.
+
+`UpkeepTest.rowThatTheClusterNoLongerHasLeavesALostForkOnceItsHoursHavePassed` shows it, as a known bug.

@@ -1,7 +1,7 @@
 # A follower deletes nothing from a bucket that refuses every put
 
 Names: full-bucket-is-never-tidied
-State: fixed
+State: open. Old points are deleted now, but the newest keeps rows that were purged after it
 
 ## Who found it
 
@@ -26,3 +26,12 @@ None. The newest point still keeps the rows that were purged after it, until the
 ## Test
 
 `BackupTargetTest.followerTidiesABucketThatRefusesEveryPut`. It replaces a test that asked for the lock in such a bucket, which no writer can get.
+
+## What is still open
+
+A bucket that refuses every put can only lose files. The newest point shares one file among all small tables, so the only request that removes a purged row there removes the only backup of all of them. No fix keeps both promises, and the backup was put first. A model worked through two ways around that, and built neither:
+
+- Deleting the point in order to write it anew leaves no backup for as long as the put is refused, which may be for good.
+- Room that is reserved in a spare file is of no use where every put is refused, and another writer to the bucket may take it.
+
+`BackupTargetTest.purgedRowLeavesABucketThatRefusesEveryPut` shows it, as a known bug.

@@ -10,6 +10,9 @@ import almanac.cli.cluster.LocalCluster;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
+import almanac.format.cells.Cells;
+import almanac.format.rule.PurgedNotes;
+import almanac.reference.KnownBug;
 import almanac.server.backup.Backup;
 import almanac.server.backup.BackupException;
 import almanac.server.backup.Follower;
@@ -200,6 +203,48 @@ class BackupTargetTest {
             verify(() -> bucket.target("full", "any"));
             threads.shutdownNow();
             threads.close();
+        }
+    }
+
+    @Test
+    @KnownBug("full-bucket-is-never-tidied")
+    void purgedRowLeavesABucketThatRefusesEveryPut() throws Exception {
+        Table people = admin.table("acme/people");
+        people.create("k", List.of("k", "v"));
+        people.put("key", Map.of("v", "to-be-forgotten"));
+        try (FakeBucket bucket = new FakeBucket(true)) {
+            follow(() -> bucket.target("first", "any"), 1).cancel(true);
+            bucket.copy("first/", "full/");
+            bucket.unlock("full");
+            bucket.beforeEachCall(call -> {
+                if (call.method().equals("PUT")) {
+                    throw new IllegalStateException("full");
+                }
+            });
+            people.delete("key");
+            people.purge();
+
+            Installation.await(
+                    "it has made what room it can", tryToFollow(() -> bucket.target("full", "any"), 1)::isDone);
+
+            assertThat(bucket.keysHolding("full/", "to-be-forgotten")).isEmpty();
+        }
+    }
+
+    @Test
+    @KnownBug("erased-bytes-that-stayed")
+    void backupAfterAPurgeCannotConfirmAGuessOfAnErasedCell() throws Exception {
+        Table people = admin.table("acme/people");
+        people.replace(Csv.of("id,born\nk,2001-01-01\ngone,1984-06-09\n"));
+        people.delete("gone");
+        people.purge();
+        try (FakeBucket bucket = new FakeBucket(true)) {
+            assertThat(backUp(bucket, "prod", "any")).isTrue();
+
+            byte[] guess = PurgedNotes.fingerprints(Cells.encode(List.of("1984-06-09")), 1);
+
+            assertThat(bucket.keysHolding("prod/", new String(guess, ISO_8859_1)))
+                    .isEmpty();
         }
     }
 

@@ -100,6 +100,12 @@ final class FakeBucket implements AutoCloseable {
         return List.copyOf(files.subMap(prefix, prefix + Character.MAX_VALUE).keySet());
     }
 
+    synchronized List<String> keysHolding(String prefix, String text) {
+        return keys(prefix).stream()
+                .filter(key -> files.get(key).content().contains(text))
+                .toList();
+    }
+
     synchronized void beginUpload(String key) {
         uploads.put(key, new TreeMap<>());
     }

@@ -1,5 +1,6 @@
 package almanac.server.backup;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -9,6 +10,7 @@ import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.Level;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.Levels;
+import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.node.OperatorMap;
 import java.io.Closeable;
@@ -159,23 +161,33 @@ class UpkeepTest {
         }
     }
 
+    @Test
+    @KnownBug("follower-deleted-a-lost-fork")
+    void rowThatTheClusterNoLongerHasLeavesALostForkOnceItsHoursHavePassed() throws IOException {
+        BackupFolder folder = new BackupFolder(new DiskVault(home.resolve("saved")));
+        folder.lock();
+        try (Closeable _ = folder.vault()::unlock) {
+            write(new Link(0, "aaaaaaaa", 0, true), 20, IDENTITY, Map.of("row", "purged since".getBytes(ISO_8859_1)));
+            Identity forked = new Identity(
+                    "cluster", "line", List.of(IDENTITY.eras().getFirst(), new Identity.Era(2, 2, 10, true)));
+            write(new Link(System.currentTimeMillis(), "bbbbbbbb", 0, true), 30, forked, Map.of());
+            Audit audit = new Audit(folder);
+
+            new Upkeep(folder, new Copier(folder, null, audit, new Tally()), audit, 1)
+                    .makeRoom(cluster(forked, 100), List.of());
+
+            for (String file : folder.files()) {
+                assertThat(Path.of(folder.locate(file))).content(ISO_8859_1).doesNotContain("purged since");
+            }
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"2, true", "48, false"})
     void lastPointOfEachEarlierLevelStaysAsLongAsItsHour(int hoursAgo, boolean stays) throws IOException {
         long hourMillis = Duration.ofHours(1).toMillis();
         long upgradeMillis = (Retention.hourOf(System.currentTimeMillis()) - hoursAgo) * hourMillis;
-        Horizon.Window none = new Horizon.Window(0, List.of());
-        ClusterConfig config = new ClusterConfig(home.resolve("prod"), List.of(), Map.of());
-        config.write();
-        Contents cluster = new Contents(
-                config,
-                new OperatorMap.Records(
-                        99,
-                        new TreeMap<>(Map.of(
-                                "identity",
-                                Cbor.encode(IDENTITY),
-                                "horizon",
-                                Cbor.encode(new Horizon(100 * hourMillis, none, none, none, none, none))))));
+        Contents cluster = cluster(IDENTITY, 100);
         BackupFolder folder = new BackupFolder(new DiskVault(home.resolve("saved")));
         folder.lock();
         try (Closeable _ = folder.vault()::unlock) {
@@ -192,7 +204,7 @@ class UpkeepTest {
                 }
             }
             Link newest = new Link(upgradeMillis + 90, "bbbbbbbb", 0, true);
-            write(newest, 90, Map.of(Level.FAMILY.key(""), Cbor.encode(new Level(Levels.OWN.highest()))));
+            write(newest, 90, IDENTITY, Map.of(Level.FAMILY.key(""), Cbor.encode(new Level(Levels.OWN.highest()))));
             Audit audit = new Audit(folder);
 
             new Upkeep(folder, new Copier(folder, null, audit, new Tally()), audit, 24).makeRoom(cluster, List.of());
@@ -212,24 +224,32 @@ class UpkeepTest {
     }
 
     private Contents cluster() throws IOException {
+        return cluster(IDENTITY, 0);
+    }
+
+    private Contents cluster(Identity identity, int hoursRun) throws IOException {
         ClusterConfig config = new ClusterConfig(home.resolve("prod"), List.of(), Map.of());
         config.write();
+        Horizon.Window none = new Horizon.Window(0, List.of());
+        Horizon horizon = new Horizon(Duration.ofHours(hoursRun).toMillis(), none, none, none, none, none);
         return new Contents(
-                config, new OperatorMap.Records(99, new TreeMap<>(Map.of("identity", Cbor.encode(IDENTITY)))));
+                config,
+                new OperatorMap.Records(
+                        99, new TreeMap<>(Map.of("identity", Cbor.encode(identity), "horizon", Cbor.encode(horizon)))));
     }
 
     private void write(Link link, long revision) throws IOException {
-        write(link, revision, Map.of());
+        write(link, revision, IDENTITY, Map.of());
     }
 
-    private void write(Link link, long revision, Map<String, byte[]> records) throws IOException {
+    private void write(Link link, long revision, Identity identity, Map<String, byte[]> records) throws IOException {
         BackupFile.Step step = link.isFull() ? null : new BackupFile.Step(revision - 1, 0, List.of(), List.of());
         BackupFile.Header header = new BackupFile.Header(
                 revision,
                 link.wallMillis(),
                 0,
                 0,
-                Lineage.of(IDENTITY, null, "admin", revision),
+                Lineage.of(identity, null, "admin", revision),
                 Map.of(),
                 records,
                 List.of(),
