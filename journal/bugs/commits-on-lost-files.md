@@ -49,6 +49,9 @@ A nightly difference or repeat thus reads the previous file from the store once,
 
 An edit is confirmed over a lost or damaged file, and so is a merge over a block that went bad since the last read. Their own rows are saved, but the table was damaged before, and the cure of `overwrite_edits` ends them.
 
+The merges' check was tried for edits too, before each batch in `TableWriter.commit`. In the simulation it refused an edit over a bad block of a small table. It was left out, because the edit that finds a read due waits for the whole table.
+For a table of gigabytes that would be longer than an edit may wait, so its edits would fail after each change of committer and once an hour. That was reasoned, and not measured.
+
 To be sure, a write must read the whole table after it has arrived. An edit has 10 s for its outcome, and a table may be of any size, so no fix is possible for edits. Any check that is only recent leaves the same bug within its time.
 
 ## Test
