@@ -11,7 +11,7 @@ A model wrote this test and this page.
 21 threads then keep opening connections, talking and hanging up: single and pipelined `HGET`, `HGETALL`, `GET`, `MGET`, `LOOKUP` and `ECHO`, `FOLLOW` with further commands, the Java client's `BATCH` and its local tables, HTTP lookups, exports, replaces, merges and edits.
 It runs for 20 s without TLS and 20 s with it, and `bin/check-all` runs each for 150 s.
 
-A wrong row, an error, a closed connection or a missing reply fails it. The one exception is a lookup that the Java client gives up on as late, which is counted and printed, and may not be most of a thread's. With local tables that takes only [35 ms of silence](local-tables.md) from a lone node.
+A wrong row, an error, a closed connection or a missing reply fails it. The one exception is a lookup that the Java client gives up on as late, which is counted and printed, and may come five times, and once more for every twenty conversations. With local tables that takes only [35 ms of silence](local-tables.md) from a lone node.
 
 ## Seen to fail
 

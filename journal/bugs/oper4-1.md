@@ -1,7 +1,7 @@
 # A bucket that was empty for a moment confirmed an edit
 
-Names: oper4-1, emptied-bucket-takes-puts
-State: fixed
+Names: oper4-1, emptied-bucket-takes-puts, try-client-2
+State: open. It is fixed for a proxy that switches over and back, and not for a balancer that takes two servers in turn
 
 ## Who found it
 
@@ -27,7 +27,11 @@ The speed-up and its assumption are gone. A put is followed by a look at the mar
 
 The same mistake was in two more calls. A get that the empty server answered was taken for a lost object, and a deletion that it answered for an erasure. Each is now made again once the mark was seen.
 
-No sequence of calls can tell two servers apart if a proxy keeps switching between them. This one is wrong only if the put meets one such stretch, and the look at its object a second one.
+## What is left
+
+A second tester, also a model, put nginx in front of the bucket, with an empty server in its pool. The put, the mark and the object then fall on the empty, the real and the empty one, and the edit is confirmed (try-client-2).
+No sequence of calls can end that: one request must prove both the object and the bucket. One idea that is not tried is to copy a byte of the object into a multipart upload that only the real bucket knows.
+
 A listing that falls wholly into a stretch still comes back short. Nothing is deleted for that, and the cleaner's next round lists again.
 
 ## Cost
@@ -38,4 +42,4 @@ With calls of 20 ms that is at least 60 ms, where it was 29. One run of `experim
 
 ## Test
 
-`BrieflyEmptyBucketTest` tries each stretch of requests for a put, a get and a deletion. Five of its 30 cases fail on 23e23281. It replaces `MarkBesidePutTest`, which tested the speed-up.
+`BrieflyEmptyBucketTest` tries each stretch of requests for a put, a get and a deletion. Five of those 30 cases fail on 23e23281. `balancerThatTakesAnEmptyServerInTurnConfirmsNoPutThere` is expected to fail. It replaces `MarkBesidePutTest`, which tested the speed-up.

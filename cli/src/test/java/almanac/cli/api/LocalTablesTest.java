@@ -124,8 +124,11 @@ class LocalTablesTest extends ApiContract {
                     keys.addAll(
                             List.of("X" + cell.get(), Key.of(cell.get(), "X" + cell.get()), '"' + y + "," + x + '"'));
                 }
-                UploadOptions options =
-                        UploadOptions.DEFAULT.keyColumns(key).match(match).duplicates(UploadOptions.Duplicates.LAST);
+                UploadOptions options = UploadOptions.DEFAULT
+                        .keyColumns(key)
+                        .match(match)
+                        .duplicates(UploadOptions.Duplicates.LAST)
+                        .trim(false);
                 table.replace(Csv.of(csv.toString()), options);
 
                 assertAnswersAsTheCluster(lookups, table.name(), 1, keys);

@@ -125,7 +125,7 @@ class CrosstalkTest {
         }
     }
 
-    /** A talker may find the node too late, but not most of the time. */
+    /** A talker may find the node too late a few times, and in a long run once in twenty. */
     private void keepHaving(Conversation kind, RandomGenerator random, long endNanos) {
         int had = 0;
         int missed = 0;
@@ -136,7 +136,7 @@ class CrosstalkTest {
                 had++;
             } catch (AlmanacClientException e) {
                 late.merge(kind + " " + e.code(), 1, Integer::sum);
-                if (!isLate(kind, e.code()) || ++missed > FEWEST_CONVERSATIONS + had) {
+                if (!isLate(kind, e.code()) || ++missed > FEWEST_CONVERSATIONS + had / 20) {
                     failures.add(e);
                 }
             } catch (Exception | AssertionError e) {

@@ -6,6 +6,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Troubles;
+import almanac.reference.KnownBug;
 import almanac.server.store.StoreCluster;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -21,10 +22,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -40,8 +43,8 @@ class BrieflyEmptyBucketTest {
     private final Set<String> empty = ConcurrentHashMap.newKeySet();
     private final AtomicInteger requests = new AtomicInteger();
     private final ExecutorService threads = Executors.newCachedThreadPool();
-    private volatile int emptyFrom;
-    private volatile int emptyTo;
+    private volatile IntPredicate goesToEmpty = _ -> false;
+    private volatile boolean failsFirstRequest;
     private HttpServer server;
     private S3ObjectStore store;
 
@@ -83,6 +86,33 @@ class BrieflyEmptyBucketTest {
         }
     }
 
+    @Test
+    void bucketThatStaysConfirmsEveryCall() {
+        store.put("pack/a", new byte[1], ObjectStore.Lane.PROMPT).join();
+        assertThat(store.get("pack/a", 0, 1, ObjectStore.Lane.BULK).join()).hasSize(1);
+        store.delete(List.of("pack/a")).join();
+
+        assertThat(bucket).containsExactlyInAnyOrder(BucketMark.NAME, "base/a");
+    }
+
+    @ParameterizedTest
+    @MethodSource("stretches")
+    void putThatIsSentAgainIsConfirmedOnlyIfItIsInTheBucket(int from, int to) {
+        failsFirstRequest = true;
+        putThatIsConfirmedIsInTheBucket(from, to);
+    }
+
+    @Test
+    @KnownBug("try-client-2")
+    void balancerThatTakesAnEmptyServerInTurnConfirmsNoPutThere() {
+        requests.set(0);
+        goesToEmpty = number -> number % 2 == 0;
+
+        boolean isConfirmed = succeeds(store.put("pack/a", new byte[1], ObjectStore.Lane.BULK));
+
+        assertThat(isConfirmed).isEqualTo(bucket.contains("pack/a"));
+    }
+
     @ParameterizedTest
     @MethodSource("stretches")
     void objectIsNeverCalledMissing(int from, int to) {
@@ -107,8 +137,7 @@ class BrieflyEmptyBucketTest {
 
     private void switchOver(int from, int to) {
         requests.set(0);
-        emptyFrom = from;
-        emptyTo = to;
+        goesToEmpty = number -> number >= from && number < to;
     }
 
     /** It may fail only as a call that is to be tried again. */
@@ -125,10 +154,14 @@ class BrieflyEmptyBucketTest {
     private void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
             int number = requests.getAndIncrement();
-            Set<String> objects = number >= emptyFrom && number < emptyTo ? empty : bucket;
+            Set<String> objects = goesToEmpty.test(number) ? empty : bucket;
             String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
             String name = exchange.getRequestURI().getPath().replaceFirst("^/almanac/?", "");
             exchange.getResponseHeaders().set("Content-Length", "0");
+            if (failsFirstRequest && number == 0) {
+                reply(exchange, 500, "<Error><Code>InternalError</Code></Error>");
+                return;
+            }
             switch (exchange.getRequestMethod()) {
                 case "PUT" -> {
                     objects.add(name);

@@ -133,7 +133,7 @@ class S3FailureTest {
     void throttlingAndServerErrorsAreRetried() {
         error(503, "SlowDown");
         error(500, "InternalError");
-        answer(200, "");
+        acceptPut();
         store.put("object", new byte[10], BULK).join();
     }
 
@@ -142,7 +142,7 @@ class S3FailureTest {
         for (int round = 0; round < 2; round++) {
             IntStream.range(0, 3).forEach(_ -> error(503, "SlowDown"));
             assertFails(store.put("object", new byte[10], BULK), "unavailable: S3 failed (503 SlowDown)");
-            answer(200, "");
+            acceptPut();
             store.put("object", new byte[10], BULK).join();
             clockMillis.addAndGet(Troubles.LASTING_MILLIS);
         }
@@ -204,13 +204,14 @@ class S3FailureTest {
     void deletionsThatKeepFailingAreATroubleOfTheirOwnUntilOneSucceeds() {
         error(403, "AccessDenied");
         assertFails(store.delete(List.of("a")), "unavailable");
-        answer(200, "");
+        acceptPut();
         store.put("object", new byte[10], BULK).join();
         clockMillis.addAndGet(Troubles.LASTING_MILLIS);
         answer(200, "<DeleteResult><Error><Key>a</Key><Code>AccessDenied</Code></Error></DeleteResult>");
         assertFails(store.delete(List.of("a")), "unavailable");
         assertThat(troubles.lasting()).extracting(Troubles.Trouble::work).contains("delete from the bucket");
 
+        answer(200, "<DeleteResult/>");
         answer(200, "<DeleteResult/>");
         answer(200, page("<IsTruncated>false</IsTruncated>"));
         store.delete(List.of("a")).join();
@@ -383,6 +384,16 @@ class S3FailureTest {
 
     private static String page(String inside) {
         return "<ListBucketResult>" + inside + "</ListBucketResult>";
+    }
+
+    /** And the look at its object that follows. */
+    private void acceptPut() {
+        answer(200, "");
+        script.add(exchange -> {
+            exchange.getResponseHeaders().set("Content-Length", "10");
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+        });
     }
 
     private void error(int status, String code) {
