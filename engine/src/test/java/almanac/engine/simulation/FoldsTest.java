@@ -11,6 +11,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
 import almanac.engine.core.Role;
 import almanac.engine.port.Body;
+import almanac.engine.protocol.DifferenceRoom;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.cells.Keys;
 import almanac.format.rows.RowSet;
@@ -130,6 +131,14 @@ class FoldsTest {
             UploadResult result = scene.call(
                     engine -> engine.builder().parts().commitAndWait(TABLE, new Caller("", "commit"), id, 1));
             assertThat(result.changes()).isEqualTo(new FileChanges(0, 0, 1));
+            // Its differences may first be merged into one that is too small to fold.
+            scene.cluster.within(
+                    30_000,
+                    "no fold is due",
+                    () -> !DifferenceRoom.of(layer(scene), scene.cluster.settings.sizes())
+                            .isFoldDue());
+            change(scene, ROWS, 2);
+            change(scene, ROWS, 3);
             awaitFold(scene);
             scene.settle();
         });
