@@ -189,7 +189,7 @@ class RebaseRuleTest {
 
         for (Keyed key : List.of(noted, presumed)) {
             key.upload(row("9.99", ""));
-            key.sender = 2;
+            key.sender = 77;
             assertThat(key.upload(row("12.50", "")).settled()).isTrue();
         }
     }
