@@ -85,8 +85,18 @@ final class KeyMeeting {
         if (earlier.entrySet().stream().anyMatch(place -> !place.getValue().has(inFile(place.getKey())))) {
             counts.add(Count.KEPT);
         }
+        keepRemovedColumns();
         return before.over(
                 held.isEmpty() ? fileRow : orWhole(fileRow), incoming.columns(), held, before.met(), deletion);
+    }
+
+    /** Their edits last as long as their row, but don't keep it from going. */
+    private void keepRemovedColumns() {
+        if (fileRow != null || !held.isEmpty()) {
+            held.putAll(inRemovedColumns);
+        } else {
+            endsAnEdit |= !inRemovedColumns.isEmpty();
+        }
     }
 
     private Edited upload(Upload upload) {
@@ -117,13 +127,10 @@ final class KeyMeeting {
         if (before.isDeletion() && fileRow != null) {
             deletion = deletion.metByKey(later.isEmpty());
         }
-        // They last as long as their row, but don't keep it from going.
-        if (fileRow != null || !held.isEmpty()) {
-            held.putAll(inRemovedColumns);
-        }
+        keepRemovedColumns();
         Edited after =
                 before.over(held.isEmpty() ? fileRow : orWhole(fileRow), incoming.columns(), held, held, deletion);
-        endsAnEdit = !ended.isEmpty();
+        endsAnEdit |= !ended.isEmpty();
         countChanged(Count.OVERWRITTEN, ended, after);
         countChanged(Count.SETTLED, settled, after);
         return after;

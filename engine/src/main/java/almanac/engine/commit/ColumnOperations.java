@@ -48,6 +48,7 @@ record ColumnOperations(Node node, History history, Draft draft, DraftPlacement 
                         table,
                         Objects.requireNonNull(table.lineage().columns().requestOf(upload)))
                 .requireNoneHiddenBy(next);
+        new HiddenEdits(node, history, table).requireAllComeBackIn(next);
         return next;
     }
 

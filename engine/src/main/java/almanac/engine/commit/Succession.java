@@ -131,6 +131,14 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
         }
         long version = draft.nextVersion();
         Omissions next = was.lacking(version, work.replacement().columns().idsOfCells(merged.keptCells()));
+        Table table = work.table();
+        if (work.replacement().columns().projection().removesAny()
+                && work.rebased().endings().unsettled() > 0) {
+            next = next.endingHiddenEdit(version);
+        } else if (was.equals(Omissions.NONE)
+                && table.lineage().trail().merges() > table.lineage().tenure().merges()) {
+            next = next.endingHiddenEdit(table.base().version());
+        }
         return lineage.with(
                 merged.superseded() == 0
                         ? next

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -98,7 +99,9 @@ record ColumnStory(List<Ledger.Step> steps) {
         }
         boolean hidesCells = last().ids().byName().entrySet().stream()
                 .anyMatch(column -> !names.containsKey(column.getValue()) && isWrittenAfter(at, column.getKey()));
-        if (hidesCells) {
+        boolean losesAnEdit =
+                names.keySet().stream().anyMatch(id -> !last().ids().has(id) && hasLostAnEdit(id));
+        if (hidesCells || losesAnEdit) {
             throw ErrorCode.CONFLICT.because("");
         }
         names.replaceAll((_, name) -> Schema.fold(name));
@@ -114,6 +117,65 @@ record ColumnStory(List<Ledger.Step> steps) {
                         .anyMatch(place -> place != null
                                 && place.version() > version
                                 && !place.value().isEmpty());
+    }
+
+    /** Whether an upload has ended an edit of a removed column, and no put, deletion or clear of its key has come since. */
+    private boolean hasLostAnEdit(String id) {
+        Set<String> lost = new TreeSet<>();
+        for (int at = lastStepWith(id) + 2; at < steps.size(); at++) {
+            Ledger.Step step = steps.get(at);
+            Set<String> ended = holding(id, steps.get(at - 1));
+            ended.removeAll(holding(id, step));
+            lost.addAll(step.replaced() == null ? Set.of() : ended);
+            step.edits().stream()
+                    .filter(edit ->
+                            List.of(Edit.Op.PUT, Edit.Op.DELETE, Edit.Op.CLEAR).contains(edit.op()))
+                    .forEach(edit -> lost.remove(edit.key()));
+        }
+        return !lost.isEmpty();
+    }
+
+    /**
+     * Whether the undo of a change may be refused for merges that came while one of its columns was removed: one is unrecorded or
+     * ended an edit, and the removal has left the history. Or one took out a row whose edit there is gone, since the put or deletion that
+     * gave that up may have settled.
+     */
+    boolean mayRefuseUndoing(long version, LongPredicate mayHaveLeftHistory) {
+        ColumnIds before = steps.get(firstStepOf(version) - 1).ids();
+        boolean hasUnrecordedMerge = new Meanwhile(steps).hasUnrecordedMerge();
+        return before.byName().values().stream()
+                .filter(id -> !last().ids().has(id)
+                        && !steps.get(firstStepOf(version)).ids().has(id))
+                .anyMatch(id -> {
+                    int at = lastStepWith(id) + 1;
+                    Set<String> keys = holding(id, steps.get(at));
+                    keys.removeAll(holding(id, last()));
+                    return steps.subList(at, steps.size()).stream()
+                            .filter(step -> step.replaced() != null)
+                            .anyMatch(step -> (mayHaveLeftHistory.test(
+                                                    steps.get(at).table().version())
+                                            && (hasUnrecordedMerge
+                                                    || step.replaced().meeting.endsAnEdit()))
+                                    || keys.stream()
+                                            .filter(step.replaced().named)
+                                            .anyMatch(
+                                                    key -> !step.table().file().containsKey(key)));
+                });
+    }
+
+    /** The keys that have an edit of a removed column. */
+    private static Set<String> holding(String id, Ledger.Step step) {
+        Map<String, Edited> edited = new TreeMap<>(step.table().edited());
+        edited.values().removeIf(held -> !held.places().containsKey(Place.REMOVED + id));
+        return edited.keySet();
+    }
+
+    private int lastStepWith(String id) {
+        int at = steps.size() - 1;
+        while (at >= 0 && !steps.get(at).ids().has(id)) {
+            at--;
+        }
+        return at;
     }
 
     /** Whether a request has added or brought back any column that the table shows. */
@@ -151,10 +213,7 @@ record ColumnStory(List<Ledger.Step> steps) {
 
     /** A removed column's cells stay with their rows, in the file and in the table, for as long as those do. */
     private Model withCellsBack(Model table, String name, String id) {
-        int at = steps.size() - 1;
-        while (at >= 0 && !steps.get(at).ids().has(id)) {
-            at--;
-        }
+        int at = lastStepWith(id);
         List<Ledger.Step> since = steps.subList(at + 1, steps.size());
         if (at < 0 || since.stream().anyMatch(step -> step.beginsTenure() || step.isPurge())) {
             return table;

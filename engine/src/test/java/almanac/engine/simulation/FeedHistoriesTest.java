@@ -14,11 +14,13 @@ import almanac.engine.core.Role;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
+import almanac.format.cells.ColumnChange;
 import almanac.reference.Seeds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -72,6 +74,21 @@ class FeedHistoriesTest {
                         "upload over a column",
                         "superseded rows",
                         "unfit_merges");
+    }
+
+    @Test
+    void soDoMergesThatTakeRowsOutWhileAColumnIsRemoved() {
+        Map<String, Integer> met = new TreeMap<>();
+        Seeds.fixed(0, 5)
+                .andFresh(2)
+                .playUntilMet(
+                        met,
+                        seed -> Scene.small(scene -> {
+                            new Feeds(scene, new Dice(seed), 0).playWithRemovedColumns();
+                            scene.auditor.met.forEach((what, count) -> met.merge(what, count, Integer::sum));
+                        }),
+                        "column brought back",
+                        "edit of a removed column lost");
     }
 
     private static final class Feeds {
@@ -146,6 +163,36 @@ class FeedHistoriesTest {
             }
         }
 
+        void playWithRemovedColumns() {
+            replace(1);
+            table.setSettleHours(0);
+            for (int round = 0; round < 8; round++) {
+                sometimes(this::merge, this::edit, this::edit, this::edit, this::edit);
+                List<String> removed = List.of(dice.among(columns()));
+                UploadResult removal =
+                        change(new Intent.ChangeColumns(new ColumnChange(List.of(), removed, List.of())));
+                Intent undo = new Intent.UndoColumns(removal.version(), removal.upload());
+                sometimes(this::merge, this::edit, this::takeOut, this::takeOut, this::edit, this::merge);
+                if (dice.chance(0.1)) {
+                    scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS + 1500);
+                }
+                if (change(undo) == null) {
+                    scene.auditor.met.merge("edit of a removed column lost", 1, Integer::sum);
+                    IntStream.range(0, KEYS).forEach(key -> scene.send(scene.edit(TABLE, Edit.Op.CLEAR, "k" + key)));
+                    if (change(undo) == null) {
+                        change(new Intent.ChangeColumns(ColumnChange.adding(removed)));
+                    }
+                }
+                table.held(false);
+            }
+        }
+
+        private void takeOut() {
+            upload(
+                    anyOptions() + "&mode=merge&delete_column=gone",
+                    List.of(header() + ",gone", "k" + dice.below(KEYS) + cells(Map.of()) + ",1"));
+        }
+
         private void sometimes(Runnable... steps) {
             for (Runnable step : steps) {
                 if (dice.chance(0.7)) {
@@ -174,12 +221,20 @@ class FeedHistoriesTest {
         /** The key keeps its name. */
         private void changeColumns() {
             Model now = scene.ledger.now();
-            Ask ask = scene.auditor.ask(scene.ledger, changer.next(Model.of(null, now.columns(), Map.of())));
+            change(changer.next(Model.of(null, now.columns(), Map.of())));
+        }
+
+        /** Null if it is refused. */
+        private UploadResult change(Intent intent) {
+            Ask ask = scene.auditor.ask(scene.ledger, intent);
+            AtomicReference<UploadResult> committed = new AtomicReference<>();
             unlessRefused(ask, () -> {
                 UploadResult result = scene.call(engine -> Scene.changeColumns(engine, ask));
                 replies.committed(ask, result.version());
                 changer.note(result);
+                committed.set(result);
             });
+            return committed.get();
         }
 
         private void setGates() {

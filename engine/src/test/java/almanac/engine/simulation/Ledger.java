@@ -607,6 +607,12 @@ final class Ledger {
                 : columnsAt(step).after(((Intent.ChangeColumns) change).change());
     }
 
+    boolean mayRefuse(Intent change, int step) {
+        return change instanceof Intent.UndoColumns undo
+                && undo.version() <= steps.get(step).table().version()
+                && columnsAt(step).mayRefuseUndoing(undo.version(), this::mayHaveLeftHistory);
+    }
+
     /** Those of the table that a write makes of the present one. */
     ColumnIds idsAfter(Ask ask, Model next, Replaced replaced) {
         ColumnIds last = steps.getLast().ids();

@@ -153,6 +153,21 @@ class MergeOmissionsTest {
     }
 
     @AtBothLevels
+    void removalIsNotUndoneWithoutAnEditThatAMergeEndedEvenAfterTheLevelRose(int level) {
+        play(level, scene -> {
+            scene.replace("", "id,price,stock", "jug,12,5", "mug,12,5", "pan,3,5");
+            scene.patch("jug", "price=9");
+            UploadResult removal = remove(scene, "price");
+            scene.replace(MERGE + "&delete_column=gone", "id,stock,gone", "jug,0,true");
+            Scene.assertRefused(ErrorCode.CONFLICT, () -> scene.undo(removal));
+            scene.cluster.pointers.startAt(RECORDED);
+            scene.outside.sleep(1000);
+            scene.replace(MERGE, "id,stock", "jug,4");
+            Scene.assertRefused(ErrorCode.CONFLICT, () -> scene.undo(removal));
+        });
+    }
+
+    @AtBothLevels
     void mergeIsUndoneIfOnlyEarlierOnesOverlapped(int level) {
         play(level, scene -> {
             scene.replace("", "id,price", "jug,12", "mug,12");

@@ -16,6 +16,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.history.History;
 import almanac.engine.protocol.ColumnChanges;
+import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.cells.ColumnChange;
 import almanac.format.cells.Rename;
@@ -38,6 +39,7 @@ class RemovedColumnsTest {
     private static final int ROWS = 300;
     private static final String SECRET = "secret";
     private static final String WIDE = "x".repeat(20);
+    private static final String FEED = "mode=merge&delete_column=gone&allow_shrink=true";
     private static final ColumnChange REMOVAL = new ColumnChange(List.of(), List.of("pin"), List.of());
 
     @Parameter
@@ -99,6 +101,70 @@ class RemovedColumnsTest {
                             "new,,merged",
                             "own,secret own,put");
             assertRefused(ErrorCode.CONFLICT, () -> scene.undo(removal));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void undoIsRefusedUntilTheEditsThatAMergeTookOutAreGivenUp(boolean listsItAgain) {
+        play(scene -> {
+            scene.patch("k7", "pin=stays");
+            UploadResult removal = change(scene, REMOVAL);
+            scene.replace(FEED, "id,a,gone", "k1,,1", "k3,,1");
+            assertThat(scene.rows()).noneMatch(row -> row.startsWith("k1,"));
+            if (listsItAgain) {
+                scene.replace("mode=merge", "id,a", "k1,back");
+                scene.patch("k1", "a=patched");
+            }
+
+            assertRefused(ErrorCode.CONFLICT, () -> scene.undo(removal));
+            assertThatThrownBy(() -> scene.undo(removal))
+                    .hasMessageContainingAll("'k1'", "restore version " + (removal.version() - 1))
+                    .hasMessageNotContainingAny("k3", "k7");
+
+            scene.send(scene.edit(TABLE, Edit.Op.CLEAR, "k1"));
+            scene.undo(removal);
+            assertThat(scene.rows()).contains("k7,stays," + WIDE);
+        });
+    }
+
+    @Test
+    void undoPassesIfMergesTookOutOnlyRowsWhoseEditsHadEndedOrStay() {
+        play(scene -> {
+            scene.patch("k7", "pin=stays", "a=held");
+            scene.patch("k8", "pin=ends while it is back");
+            UploadResult first = change(scene, REMOVAL);
+            scene.undo(first);
+            scene.replace(FEED + "&overwrite_edits=true", "id,pin,a,gone", "k8,,,1");
+            change(scene, REMOVAL);
+            scene.delete("k1");
+            scene.replace(FEED, "id,a,gone", "k1,,1", "k7,,1");
+            scene.replace(FEED, "id,a,gone", "k1,back,");
+
+            scene.undo(first);
+
+            assertThat(scene.rows()).contains("k7,stays,held");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void undoOfARemovalThatHasLeftTheHistoryIsRefusedOnlyIfAMergeEndedAnEdit(boolean ends) {
+        Scene.play(60_000, Scene.TINY, 8, scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,pin,a", "jug,1,1", "mug,1,1", "pan,1,1");
+            scene.patch("jug", "pin=9");
+            UploadResult removal = change(scene, REMOVAL);
+            scene.replace(FEED, "id,a,gone", ends ? "jug,,1" : "pan,,1");
+            scene.patch("mug", "a=2");
+            scene.outside.sleep(600_000);
+
+            if (ends) {
+                assertThatThrownBy(() -> scene.undo(removal)).hasMessageContaining("history no longer");
+            } else {
+                scene.undo(removal);
+                assertThat(scene.rows()).containsExactly("jug,9,1", "mug,1,2");
+            }
         });
     }
 

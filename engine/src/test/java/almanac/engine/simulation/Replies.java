@@ -112,7 +112,8 @@ final class Replies {
                                                 states(ask).anyMatch(table -> new Gates(policy).refuse(batch, table))));
             case Intent.ChangeColumns _, Intent.UndoColumns _ ->
                 IntStream.rangeClosed(ask.binding.firstStep, ask.ledger.lastStep())
-                        .anyMatch(step -> refusalOf(() -> ask.ledger.columnsAfter(ask.intent, step)) == code);
+                        .anyMatch(step -> refusalOf(() -> ask.ledger.columnsAfter(ask.intent, step)) == code
+                                || (code == ErrorCode.CONFLICT && ask.ledger.mayRefuse(ask.intent, step)));
             case Intent.Create(Model shape) ->
                 code == ErrorCode.TABLE_EXISTS
                         && states(ask).anyMatch(table -> table.exists() && !table.hasShapeOf(shape));

@@ -447,9 +447,9 @@ public final class RebaseRule {
         for (Verdict cell : verdicts.cells) {
             rowStays |= cell == Verdict.STAYS;
         }
-        for (int cell = 0; rowStays && cell < sources.length; cell++) {
+        for (int cell = 0; cell < sources.length; cell++) {
             if (verdicts.shown.removes(cell) && sources[cell] >= 0 && now.versions[sources[cell]] > 0) {
-                verdicts.cells[cell] = Verdict.STAYS;
+                verdicts.cells[cell] = rowStays ? Verdict.STAYS : Verdict.ENDS;
             }
         }
     }

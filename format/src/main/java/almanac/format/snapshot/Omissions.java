@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lacks oldest first. The merges before the first of them are unrecorded
  * @param overtaken oldest first, and without overlaps
+ * @param hiddenEditEndedAt no merge after this version has ended an edit of a removed column. It outlasts the traces, as the undo of a
+ *     removal does
  */
-public record Omissions(List<Lack> lacks, List<Overtaken> overtaken) {
-    public static final Omissions NONE = new Omissions(List.of(), List.of());
+public record Omissions(List<Lack> lacks, List<Overtaken> overtaken, long hiddenEditEndedAt) {
+    public static final Omissions NONE = new Omissions(List.of(), List.of(), 0);
 
     /** Beyond so many lacks and columns in all, the oldest merges become unrecorded. */
     private static final int MOST_LACKS = 1024;
@@ -59,7 +61,7 @@ public record Omissions(List<Lack> lacks, List<Overtaken> overtaken) {
         while (count > MOST_LACKS && all.size() > 1) {
             count -= 1 + all.removeFirst().columns.size();
         }
-        return new Omissions(List.copyOf(all), overtaken);
+        return new Omissions(List.copyOf(all), overtaken, hiddenEditEndedAt);
     }
 
     /** After a merge with that base and version has left out superseded rows. */
@@ -74,7 +76,17 @@ public record Omissions(List<Lack> lacks, List<Overtaken> overtaken) {
             long first = all.removeFirst().after;
             all.set(0, new Overtaken(first, all.getFirst().before));
         }
-        return new Omissions(lacks, List.copyOf(all));
+        return new Omissions(lacks, List.copyOf(all), hiddenEditEndedAt);
+    }
+
+    /** Whether a merge after that version, if there is one, may have ended an edit of a removed column. */
+    public boolean mayHaveEndedHiddenEditAfter(long version) {
+        return lacks.isEmpty() || hiddenEditEndedAt > version;
+    }
+
+    /** After merges up to that version may have done so. */
+    public Omissions endingHiddenEdit(long version) {
+        return new Omissions(lacks, overtaken, version);
     }
 
     /** For a trail whose merges up to a version no undo can meet. */
@@ -82,17 +94,20 @@ public record Omissions(List<Lack> lacks, List<Overtaken> overtaken) {
         int past = (int) lacks.stream().filter(lack -> lack.since <= through).count();
         return new Omissions(
                 List.copyOf(lacks.subList(Math.max(0, past - 1), lacks.size())),
-                overtaken.stream().filter(span -> span.before > through).toList());
+                overtaken.stream().filter(span -> span.before > through).toList(),
+                hiddenEditEndedAt);
     }
 
     void encode(Encoder out) {
         out.list(lacks, (lack, to) -> to.number(lack.since).list(lack.columns, (id, ids) -> ids.number(id)))
-                .list(overtaken, (span, to) -> to.number(span.after).number(span.before));
+                .list(overtaken, (span, to) -> to.number(span.after).number(span.before))
+                .number(hiddenEditEndedAt);
     }
 
     static Omissions decode(Decoder in) {
         return new Omissions(
                 in.list(from -> new Lack(from.number(), from.list(Decoder::number))),
-                in.list(from -> new Overtaken(from.number(), from.number())));
+                in.list(from -> new Overtaken(from.number(), from.number())),
+                in.number());
     }
 }
