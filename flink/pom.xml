@@ -14,5 +14,6 @@
     <dependency>
       <groupId>org.apache.flink</groupId><artifactId>flink-streaming-java</artifactId><version>2.2.1</version><scope>provided</scope>
     </dependency>
+    <dependency><groupId>com.tallyhook.almanac</groupId><artifactId>almanac-reference</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -1,5 +1,8 @@
 package almanac.client;
 
+import java.time.Duration;
+import almanac.reference.Soon;
+import almanac.reference.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.client.FakeHttpNode.Answer;
@@ -30,14 +33,7 @@ class LocalFolderTest extends FakeCluster {
 
     @Test
     void tableThatCannotBeFollowedIsErasedOnceACurrentNodeAnswersOverHttp() throws IOException {
-        for (FakeCopy copy : copies) {
-            copy.kill();
-        }
-        FolderFiles files = new FolderFiles(folder, "secret");
-        LocalShape shape = LocalShape.of(List.of("key", "node"), Match.EXACT, List.of(0));
-        files.writeTable(PRICES, "cluster", ImageBuilder.ofWhole(shape, 0).build(1, shape), null, () -> true);
-        var saved = new FolderFiles.SavedTable(PRICES, 1, System.currentTimeMillis());
-        files.writeIndex(new FolderFiles.Index("cluster", LocalClock.FOREVER, List.of(saved), List.of()));
+        FolderFiles files = savedBeforeAnOutage();
         lookups = almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder));
         assertThat(lookups.get(PRICES, "k").local()).isTrue();
 
@@ -46,6 +42,45 @@ class LocalFolderTest extends FakeCluster {
 
         await(() -> !Files.exists(files.fileOf(PRICES)));
         assertThat(lookups.localStats().tables()).isEmpty();
+    }
+
+    @Test
+    @KnownBug("user4-2")
+    void folderThatIsInUseAtTheStartIsReadOnceItIsFree() throws Exception {
+        savedBeforeAnOutage();
+        LookupOptions options = LookupOptions.LOCAL.withLocalFolder(folder);
+        try (Almanac ending = Almanac.connect(http.url().toString(), "secret")) {
+            ending.openLookups(options);
+            lookups = almanac.openLookups(options);
+        }
+
+        Soon.holds(Duration.ofSeconds(5), () -> !lookups.localStats().tables().isEmpty());
+
+        assertThat(lookups.localStats().tables()).containsExactly(PRICES);
+    }
+
+    @Test
+    @KnownBug("java4-7")
+    void fileThatIsDeletedUnderARunningClientIsWrittenAgain() throws IOException {
+        Path file = savedBeforeAnOutage().fileOf(PRICES);
+        lookups = almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder));
+
+        Files.delete(file);
+        lookups.close();
+
+        assertThat(file).exists();
+    }
+
+    private FolderFiles savedBeforeAnOutage() throws IOException {
+        for (FakeCopy copy : copies) {
+            copy.kill();
+        }
+        FolderFiles files = new FolderFiles(folder, "secret");
+        LocalShape shape = LocalShape.of(List.of("key", "node"), Match.EXACT, List.of(0));
+        files.writeTable(PRICES, "cluster", ImageBuilder.ofWhole(shape, 0).build(1, shape), null, () -> true);
+        var saved = new FolderFiles.SavedTable(PRICES, 1, System.currentTimeMillis());
+        files.writeIndex(new FolderFiles.Index("cluster", LocalClock.FOREVER, List.of(saved), List.of()));
+        return files;
     }
 
     @Test

@@ -1,5 +1,8 @@
 package almanac.cli.api;
 
+import java.util.concurrent.TimeoutException;
+import almanac.reference.Soon;
+import almanac.reference.KnownBug;
 import static almanac.cli.LocalReads.LOCAL;
 import static almanac.cli.LocalReads.ask;
 import static almanac.cli.LocalReads.await;
@@ -236,6 +239,30 @@ class LocalTablesTest extends ApiContract {
         writer.table(later).replace(Csv.of(PRICES));
         Installation.await("it is local", () -> lookups.localStats().tables().contains(later));
         assertThatThrownBy(lookups.keepLocal("another")::join).cause().hasMessageContaining("lacks read access");
+    }
+
+    @Test
+    @KnownBug("user4-5")
+    void droppedTableIsKnownToBeMissing() throws Exception {
+        Lookups lookups = client(http.token()).openLookups(LOCAL);
+        lookups.keepLocal(tenantName).join();
+        awaitLocal(lookups, prices.name(), 1, "a");
+
+        prices.drop();
+        await(lookups, new Query(prices.name(), List.of("a")), rows -> codeOf(rows).equals("table_not_found"));
+
+        assertThat(Soon.holds(Duration.ofSeconds(3), () -> ask(lookups, prices.name(), "a").local()))
+                .as("the client says so itself")
+                .isTrue();
+    }
+
+    @Test
+    @KnownBug("java4-10")
+    void tenantWithALinesEndInItsNameIsRefused() {
+        Lookups lookups = client(admin.token()).openLookups(LOCAL);
+
+        assertThatThrownBy(() -> lookups.keepLocal(tenantName + "\r").get(3, TimeUnit.SECONDS))
+                .isNotInstanceOf(TimeoutException.class);
     }
 
     @Test

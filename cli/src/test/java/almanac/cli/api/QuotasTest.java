@@ -1,5 +1,6 @@
 package almanac.cli.api;
 
+import almanac.reference.KnownBug;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +27,19 @@ class QuotasTest extends ApiContract {
                 via("build-1").get(tenant).ok(),
                 "{'tables':" + SharedCluster.TABLES + ",'keys_per_second':7,'overridden':['keys_per_second'],"
                         + "'used':{'storage_bytes':0,'history_bytes':0,'tables':0}}");
+    }
+
+    @Test
+    @KnownBug("admins-retry-in-the-next-tenant")
+    void changeOfLimitsThatFoundNoTenantIsRefusedAgainWhenItIsRetried() {
+        String later = tenant + "-later";
+        Http keyed = admin.with("Idempotency-Key", "limits");
+        keyed.patch(later, "{'tables':5}").fails(404, "tenant_not_found");
+        admin.put(later, "").ok();
+
+        assertThat(keyed.patch(later, "{'tables':5}").status())
+                .as("the retry's status")
+                .isEqualTo(404);
     }
 
     /** At one a second, each batch leaves a debt that outlasts the test. */

@@ -1,5 +1,7 @@
 package almanac.cli.api;
 
+import static java.util.Collections.nCopies;
+import almanac.reference.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,6 +61,20 @@ class ReviewsTest extends ApiContract {
         assertThat(rows()).containsExactly("a,Apple,10", "b,Bean,20", "d,Date,4");
         assertThat(keyed.post(table + "/replace?review=true", NEXT).ok()).isEqualTo(result);
         http.post(upload + "/lookup", "{'keys':['b']}").fails(409, "upload_closed");
+    }
+
+    /** At one a second, the first lookup leaves a debt that outlasts the test. */
+    @Test
+    @KnownBug("rights4-4, rights4-2")
+    void lookupsInAReviewAreHeldToTheTenantsRate() {
+        admin.patch(tenant, "{'keys_per_second':1}").ok();
+        String upload = pathOf(replace("review=true", NEXT).ok());
+        String keys = "{'keys':[" + String.join(",", nCopies(2000, "'b'")) + "]}";
+        http.post(upload + "/lookup", keys).ok();
+
+        assertThat(http.post(upload + "/lookup", keys).status())
+                .as("the status of the second lookup")
+                .isEqualTo(429);
     }
 
     @Test

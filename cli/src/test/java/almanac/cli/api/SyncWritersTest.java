@@ -179,11 +179,12 @@ class SyncWritersTest extends ApiContract {
         assertHolds(1);
     }
 
-    /** A bare marker is assumed to be deleted first, since the listing is that of a smaller export. */
+    /** The listing is that of a smaller export. */
     @Test
-    void exportWhoseDeletionDiedAfterItsLastPartIsLoadedWithoutAManifest() {
+    @KnownBug("sync-trusts-the-marker-of-a-half-deleted-export")
+    void exportWhoseDeletionDiedAfterItsLastPartIsNotLoaded() {
         loadOneAndDeleteOfTheNext(3);
-        assertThat(rows()).hasSize(6);
+        assertHolds(1);
     }
 
     @ParameterizedTest

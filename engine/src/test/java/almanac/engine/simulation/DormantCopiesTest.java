@@ -1,5 +1,7 @@
 package almanac.engine.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import almanac.reference.KnownBug;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
@@ -193,6 +195,24 @@ class DormantCopiesTest {
             awaitDormant(scene, node, 1);
 
             assertThat(node.disk.shelved).hasSize(1);
+        });
+    }
+
+    @Test
+    @KnownBug("test-core-3")
+    void copyOfWhichAPowerCutLeftOnlyTheLabelIsLoadedWhileTheStoreIsUp() {
+        Scene.small(scene -> {
+            Machine node = withDormantCopy(scene);
+            node.crash();
+            node.start();
+            node.disk.lostSlots.addAll(node.disk.shelved.keySet());
+            scene.cluster.world.hasDamage = true;
+            scene.cluster.within(5000, "it is ready", node.engine::isReady);
+            scene.outside.sleep(20_000);
+
+            scene.isolate(node);
+
+            assertThatCode(() -> lookUp(scene, node, TABLE, 0)).as("a lookup in an outage").doesNotThrowAnyException();
         });
     }
 

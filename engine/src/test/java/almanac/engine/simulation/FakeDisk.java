@@ -64,6 +64,7 @@ final class FakeDisk implements MappedFiles {
     final NavigableMap<Long, byte[]> shelved = new TreeMap<>();
     private boolean hasInherited;
     boolean losesShelved;
+    final Set<Long> lostSlots = new HashSet<>();
     private long lastSlot;
     int readsElsewhere;
     int neighboursAsked;
@@ -259,7 +260,7 @@ final class FakeDisk implements MappedFiles {
                     if (thing == null) {
                         throw new AssertionError("slot " + slot + " is read after it was erased");
                     }
-                    if (losesShelved) {
+                    if (losesShelved || lostSlots.contains(slot)) {
                         throw new CorruptFileException("it fails its checksum");
                     }
                     return thing;

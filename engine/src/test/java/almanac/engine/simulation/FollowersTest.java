@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import almanac.reference.KnownBug;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,6 +61,45 @@ class FollowersTest {
             scene.cluster.within(10_000, "it has the table", () -> modest.rowsSent == 10);
             assertThat(greedy.freshAtMillis).hasSizeLessThan(1500);
             scene.cluster.within(30_000, "the other has all", () -> greedy.freshAtMillis.size() == 3001);
+        });
+    }
+
+    @Test
+    @KnownBug("waits-under-overload")
+    void tableGoesAheadOfItsOwnFollowersThousandsOfUnknownTenants() {
+        Scene.small(scene -> {
+            scene.replace("", file(10, "old"));
+            scene.outside.sleep(500);
+            Machine node = scene.cluster.machine("serve-1");
+            Listener enricher = new Listener(scene.auditor, scene.cluster.world);
+            enricher.connect(node, admin(node));
+            IntStream.range(0, 3000).forEach(tenant -> enricher.follow("stranger-" + tenant + "/*"));
+
+            enricher.follow(NAME);
+
+            scene.cluster.within(30_000, "it has the table", () -> enricher.rowsSent == 10);
+            assertThat(enricher.freshAtMillis.size()).as("the lists that came first").isLessThan(1500);
+        });
+    }
+
+    @Test
+    @KnownBug("rights4-3")
+    void oneTenantsFollowsTakeAtMostTwoThirdsOfANodesBudget() {
+        Scene.small(scene -> {
+            Tokens.Issued token = RevocationsTest.issue(scene);
+            Machine node = scene.cluster.machine("serve-1");
+            node.engine.budget().resize(4 << 20);
+            Listener greedy = new Listener(scene.auditor, scene.cluster.world);
+            greedy.connect(node, node.engine.tokens().recognize(token.token()));
+
+            IntStream.range(0, 3000).forEach(name -> greedy.follow("acme/none-" + name));
+
+            long mostBytes = 0;
+            for (int millis = 0; millis < 1000; millis++) {
+                mostBytes = Math.max(mostBytes, node.engine.budget().usedBytes());
+                scene.outside.sleep(1);
+            }
+            assertThat(mostBytes).as("the bytes that it holds").isLessThanOrEqualTo(node.engine.budget().bytes() * 2 / 3);
         });
     }
 

@@ -1,5 +1,7 @@
 package almanac.engine.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import almanac.reference.KnownBug;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
@@ -52,6 +54,31 @@ class OlderMapTest {
             editUntilRunsAreReplaced(scene);
             scene.passHours(20);
             assertThat(Scene.lines(scene.outside.await(scene.export(late, 0)))).isEqualTo(lateRows);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @KnownBug("test-oper-2")
+    void tableOutlastsTheLossOfAPurgeOrOfMoreReplacesThanItsHistoryKeeps(boolean isPurged) {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(100, "kept"));
+            IntStream.range(0, 30).forEach(row -> scene.put("k" + row, "a=edited"));
+            List<String> rows = scene.rows();
+            List<Change> older = mapAtRest(scene);
+            scene.auditor.stop();
+            if (isPurged) {
+                scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+            } else {
+                IntStream.range(0, 5).forEach(night -> scene.replace("", file(100, "lost" + night)));
+            }
+            scene.outside.sleep(10 * scene.cluster.settings.cleaningMillis());
+
+            force(scene, older);
+            awaitVisits(scene);
+
+            assertThatCode(scene::rows).as("its export").doesNotThrowAnyException();
+            assertThat(scene.rows()).isEqualTo(rows);
         });
     }
 

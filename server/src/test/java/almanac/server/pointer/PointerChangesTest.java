@@ -1,5 +1,9 @@
 package almanac.server.pointer;
 
+import java.nio.file.Files;
+import java.time.Duration;
+import almanac.reference.Soon;
+import almanac.reference.KnownBug;
 import static almanac.server.pointer.PointerGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -274,6 +278,43 @@ class PointerChangesTest {
             assertThat(dropped).isTrue();
         } finally {
             CodeInjectionForTesting.remove(moment);
+        }
+    }
+
+    /** With several groups, since a stall of the machine may end the change by chance, through an election or an idle moment. */
+    @Test
+    @KnownBug("faults4-2")
+    void changeOfVotersEndsThoughItsNewcomerGoesAway() throws Exception {
+        for (int round = 0; round < 5; round++) {
+            CompletableFuture<Boolean> calledIn = new CompletableFuture<>();
+            CompletableFuture<Boolean> gone = new CompletableFuture<>();
+            CodeInjectionForTesting.put(Appender.STARTS, (_, follower, _) ->
+                    follower.toString().equals("p3") && calledIn.complete(true) && gone.join());
+            Path own = Files.createDirectory(folder.resolve("round-" + round));
+            try (PointerGroup group = PointerGroup.started(own, 3, Map.of())) {
+                group.want(0, 1, 2, 3);
+                group.start(3);
+                await("the newcomer is called in", () -> {
+                    group.put("key", "busy");
+                    return calledIn.isDone();
+                });
+                CompletableFuture<?> stopping = CompletableFuture.runAsync(() -> group.stop(3));
+                while (!stopping.isDone()) {
+                    group.put("key", "busy");
+                }
+                gone.complete(true);
+                group.want(0, 1, 2);
+
+                assertThat(Soon.holds(Duration.ofSeconds(6), () -> {
+                            group.put("key", "busy");
+                            return !group.run(leaderOf(group, 0, 1, 2)).settledVoters().isEmpty();
+                        }))
+                        .as("the change of voters has ended")
+                        .isTrue();
+            } finally {
+                gone.complete(true);
+                CodeInjectionForTesting.remove(Appender.STARTS);
+            }
         }
     }
 
