@@ -1,7 +1,7 @@
 # The admin's late retry of a write is saved again in a tenant that was made again
 
 Names: admins-retry-in-the-next-tenant, core3-6, try9-2
-State: open if the admin passes `reuse_name=true`. The rest is fixed
+State: open if the admin passes `reuse_name=true`, and for a refused change of limits. The rest is fixed
 
 ## Who found it
 
@@ -55,3 +55,4 @@ One request for each tenant and client, with the admin token only. One more cond
 `RemadeTenantsTest` over HTTP, `LateWritesOfTenantsTest` for the swap, and `TenantIdsTest` for the client. The three tests that were expected to fail now send the id, and expect `tenant_changed` in place of the first outcome, which the deletion has erased.
 `RerunTest.aRerunUnderItsOwnKeyIsNotSavedInTheNextTenantOfThatName` was expected to fail, and now finds the name resting. `TenantKeysTest` has the end of the rest.
 `RemadeTenantsTest.adminsRetryWithoutAnIdIsNotSavedInATenantThatReusesTheName` is expected to fail.
+So is `QuotasTest.changeOfLimitsThatFoundNoTenantIsRefusedAgainWhenItIsRetried`, for the change of limits above.

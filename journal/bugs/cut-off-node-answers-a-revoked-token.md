@@ -1,7 +1,7 @@
 # Nodes that were cut off answered a revoked token for ever
 
 Names: audit-7, guards-known31, cut-off-node-answers-a-revoked-token
-State: fixed
+State: open until the lease ends for tenants' tokens, and for the whole cut for the others
 
 ## Who found it
 
@@ -22,4 +22,4 @@ The reply names them in `unconfirmed_nodes`, and tenants' tokens have [a lease](
 ## Tests
 
 `RevocationsTest.nodesThatAreCutOffTogetherAreNamedAndRefuseTenantsTokensAfterTheLease`, `StrandedNodesTest.restartInAnOutageRenewsNoLeaseOfTokens`, `AbsentNodesTest` on real processes, and the simulation's `Revoker`.
-The first replaces an expected failure in `TimelyLookupsTest`, which wanted a refusal within 30 s whatever the lease.
+Both tests of `MissedRevocationsTest` are expected to fail. One wants a tenant's token refused within 30 s, and the other a token for all tenants after the lease.

@@ -1,7 +1,7 @@
 # A pack with no sound replica keeps erasures pending
 
 Names: damaged-pack-holds-up-erasures, full-4, damaged-pack-without-a-label
-State: fixed, but for damaged-pack-without-a-label
+State: open for damaged-pack-without-a-label. The rest is fixed
 
 ## Who found it
 

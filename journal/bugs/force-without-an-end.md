@@ -1,7 +1,7 @@
 # A force that was never started counted for ever
 
 Names: folders-2
-State: fixed
+State: open within the hour, as one of [the remainders](remainders-of-0.4.0.md). The rest is fixed
 
 ## Who found it
 

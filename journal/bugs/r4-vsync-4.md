@@ -1,7 +1,7 @@
 # On SeaweedFS, a dead multipart upload holds up every later export
 
 Names: r4-vsync-4
-State: fixed, but for a first load under `--once` that has neither a marker nor a manifest
+State: open for a first load under `--once` that has neither a marker nor a manifest. The rest is fixed
 
 ## Who found it
 

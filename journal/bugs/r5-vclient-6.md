@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-None, since the tests run on no such build.
+None, since the tests run on no such build. It is listed with [the other remainders](remainders-of-0.4.0.md).

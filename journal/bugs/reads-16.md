@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-None. It shows only on a starved machine, and not every time.
+None. It shows only on a starved machine, and not every time. It shares the test of [the other waits under overload](waits-under-overload.md).

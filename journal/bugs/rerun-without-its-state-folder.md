@@ -1,7 +1,7 @@
 # A rerun with neither its state folder nor a key commits again
 
 Names: rerun-without-its-state-folder
-State: fixed for a replace. For a merge it is an assumption of the promises
+State: open for a merge. A replace commits again too, but keeps later merges
 
 ## Who found it
 
@@ -26,3 +26,4 @@ Each run under a given key sends all of its files, and the first file goes alone
 ## Test
 
 `RerunTest.aRerunWithNeitherAKeyNorItsStateFolderKeepsLaterMerges`. `aKeyGivesSeveralFilesOneOutcomeWithoutTheStateFolder` holds the cure.
+`aRerunOfAMergeWithNeitherAKeyNorItsStateFolderKeepsALaterMerge` is expected to fail.

@@ -1,7 +1,7 @@
 # A tenant that was made again under an old name read the deleted tenant's rows
 
 Names: reads-2, guards-6, rows-of-a-deleted-tenant
-State: fixed for tenants' own tokens. For the admin's and all-tenant tokens, the contract has a cut-off node go on answering
+State: open for the admin's and all-tenant tokens at a node that is cut off. It is fixed for tenants' own tokens
 
 ## Who found it
 
@@ -36,4 +36,5 @@ Having the deletion wait for every node would let one lost machine block it.
 
 ## Tests
 
-Five in `FormerTablesTest`, in the simulation. All failed before the fix. None shows the race between threads, since the simulation has one. `nodeThatMissedTheDeletionOfATenantIsNamedAndRefusesItsTokensAfterTheLease` replaces an expected failure, which wanted no rows for any token.
+Five in `FormerTablesTest`, in the simulation. All failed before the fix. None shows the race between threads, since the simulation has one. `nodeThatMissedTheDeletionOfATenantIsNamedAndRefusesItsTokensAfterTheLease` covers the lease.
+`nodeThatMissedTheDeletionOfATenantShowsItsRowsToNobodyAfterTheLease` is expected to fail.

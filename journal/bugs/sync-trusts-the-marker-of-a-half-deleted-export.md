@@ -1,7 +1,7 @@
 # `almanac sync` loads what a dead job has left of an export, if the marker is still there
 
-Names: connect-2, sync-first-load-of-a-half-deleted-prefix
-State: fixed with a manifest. Otherwise it is an assumption
+Names: sync-trusts-the-marker-of-a-half-deleted-export, connect-2, sync-first-load-of-a-half-deleted-prefix
+State: open for a source without a manifest
 
 ## Who found it
 
@@ -46,4 +46,4 @@ An export that is meant to lose its part 0 or 1 waits until `quiet_seconds` is s
 
 ## Test
 
-`SyncWritersTest.exportWithAManifestIsNotLoadedHalfDeletedThoughNoPassSawIt`. `exportWhoseDeletionDiedAfterItsLastPartIsLoadedWithoutAManifest` is job B, and `exportThatIsMeantToHaveOnlySomeOfTheLastOnesFilesIsLoaded` is job A.
+`SyncWritersTest.exportWithAManifestIsNotLoadedHalfDeletedThoughNoPassSawIt`. `exportWhoseDeletionDiedAfterItsLastPartIsNotLoaded` is job B, and is expected to fail. `exportThatIsMeantToHaveOnlySomeOfTheLastOnesFilesIsLoaded` is job A.

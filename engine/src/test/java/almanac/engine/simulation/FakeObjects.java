@@ -32,6 +32,9 @@ final class FakeObjects {
     /** While set, only the puts that free room are taken. */
     boolean isFull;
 
+    /** A bucket is not probed, so it seems up to a node that is cut off until that has called it. */
+    boolean isProbed = true;
+
     private boolean isDear;
     private final World world;
     private final Network network;
@@ -142,6 +145,8 @@ final class FakeObjects {
 
     ObjectStore portOf(Life life) {
         return new ObjectStore() {
+            private boolean hasCalledInACut;
+
             @Override
             public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
                 return transfer(lane, content.length, "put " + name, () -> {
@@ -201,7 +206,7 @@ final class FakeObjects {
             @Override
             public boolean seemsWritable() {
                 return !outOfReachOf.contains(life)
-                        && !(network.far.contains(life.id) && network.isCut(life.id, Network.STORE));
+                        && !(network.far.contains(life.id) && network.isCut(life.id, Network.STORE) && (isProbed || hasCalledInACut));
             }
 
             private <T> CompletableFuture<T> transfer(Lane lane, int bytes, String what, Supplier<T> effect) {
@@ -211,6 +216,7 @@ final class FakeObjects {
             }
 
             private <T> CompletableFuture<T> call(String what, Supplier<T> effect) {
+                hasCalledInACut = network.isCut(life.id, Network.STORE);
                 return network.call(life, Network.STORE, what, TIMEOUT_MILLIS, reply -> {
                     try {
                         reply.complete(effect.get());

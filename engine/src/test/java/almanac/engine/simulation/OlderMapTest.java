@@ -73,6 +73,8 @@ class OlderMapTest {
                 IntStream.range(0, 5).forEach(night -> scene.replace("", file(100, "lost" + night)));
             }
             scene.outside.sleep(10 * scene.cluster.settings.cleaningMillis());
+            // Or the warning of the loss would end the test first.
+            scene.cluster.world.hasDamage = true;
 
             force(scene, older);
             awaitVisits(scene);

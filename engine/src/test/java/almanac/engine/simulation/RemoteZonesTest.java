@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
@@ -323,6 +324,26 @@ class RemoteZonesTest {
             assertThat(problem.code() == ErrorCode.UNAVAILABLE
                             || problem.details().get("stale").equals(true))
                     .isTrue();
+        });
+    }
+
+    @Test
+    @KnownBug("oper4-7")
+    void zoneOfAClusterOnABucketAnswersAgainAfterARestartEarlyInACut() {
+        withTable(1, scene -> {
+            scene.cluster.objects.isProbed = false;
+            awaitFarZone(scene, scene.put("k999", "a=edited"));
+            Machine holder = farHolder(scene);
+            cut(scene);
+            scene.outside.sleep(30_000);
+
+            far(scene).forEach(Machine::crash);
+            far(scene).forEach(Machine::start);
+            scene.outside.sleep(10_000);
+
+            assertThatCode(() -> assertAnswersStale(scene, holder, "first"))
+                    .as("a lookup after the restart")
+                    .doesNotThrowAnyException();
         });
     }
 

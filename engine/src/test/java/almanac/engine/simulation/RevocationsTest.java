@@ -252,6 +252,7 @@ class RevocationsTest {
     void nodesThatAreCutOffTogetherAreNamedAndRefuseTenantsTokensAfterTheLease() {
         Scene.small(scene -> {
             Tokens.Issued token = issue(scene);
+            Tokens.Issued unrevoked = make(scene, Grant.ADMIN, "unrevoked", null);
             Tokens.Issued enriching = scene.call(engine ->
                     engine.tokens().issue(Grant.ADMIN, new TokenOrder(null, Grant.Access.READ), "all", "salt"));
             scene.outside.sleep(500);
@@ -266,7 +267,7 @@ class RevocationsTest {
 
             assertThat(revoke(scene, token)).containsExactly(one.id, other.id);
             scene.outside.sleep(Scene.TOKEN_LEASE_MILLIS * 8 / 10);
-            assertThat(works(one, token)).isTrue();
+            assertThat(works(one, unrevoked)).isTrue();
             scene.outside.sleep(Scene.TOKEN_LEASE_MILLIS * 2 / 10);
 
             assertThat(List.of(one, other)).noneMatch(machine -> works(machine, token));

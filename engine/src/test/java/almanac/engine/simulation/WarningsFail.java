@@ -52,7 +52,7 @@ public final class WarningsFail implements SLF4JServiceProvider {
             }
             String message = MessageFormatter.basicArrayFormat(pattern, arguments);
             boolean expected = pattern.contains("keeps failing")
-                    || (World.current().hasDamage && pattern.contains("damaged"))
+                    || (World.current().hasDamage && (pattern.contains("damaged") || pattern.contains("no longer has all")))
                     || cause instanceof Planted;
             if (level.toInt() >= Level.WARN.toInt() && !expected) {
                 World.current().fail(new AssertionError(message + ": " + cause, cause));

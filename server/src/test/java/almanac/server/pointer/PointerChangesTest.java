@@ -318,6 +318,24 @@ class PointerChangesTest {
         }
     }
 
+    @Test
+    @KnownBug("force-without-an-end")
+    void forceThatWasNotUsedGivesUpNoWriteThatTheGroupSavedAfterIt() throws Exception {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.put("key", "kept");
+            group.stop(2);
+            PointerService.force(group.cluster, group.node(2));
+            group.put("later", "kept");
+            group.stop(0, 1);
+
+            group.start(2);
+
+            if (Soon.holds(Duration.ofSeconds(60), group.service(2)::isReady)) {
+                assertThat(group.read().keySet()).as("what it serves alone").contains("later");
+            }
+        }
+    }
+
     private static int leaderOf(PointerGroup group, int... members) {
         int[] leader = {-1};
         await("a member leads", () -> {
