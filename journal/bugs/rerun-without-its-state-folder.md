@@ -26,4 +26,4 @@ Each run under a given key sends all of its files, and the first file goes alone
 ## Test
 
 `RerunTest.aRerunWithNeitherAKeyNorItsStateFolderKeepsLaterMerges`. `aKeyGivesSeveralFilesOneOutcomeWithoutTheStateFolder` holds the cure.
-`aRerunOfAMergeWithNeitherAKeyNorItsStateFolderKeepsALaterMerge` is expected to fail.
+`KeylessRerunTest` is expected to fail.

@@ -1,17 +1,17 @@
 package almanac.client;
 
-import java.time.Duration;
-import almanac.reference.Soon;
-import almanac.reference.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.client.FakeHttpNode.Answer;
+import almanac.reference.KnownBug;
+import almanac.reference.Soon;
 import java.io.File;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

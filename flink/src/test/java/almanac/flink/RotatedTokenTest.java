@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.client.Almanac;
+import almanac.client.LookupOptions;
 import almanac.client.Query;
 import almanac.client.TableName;
 import almanac.reference.KnownBug;
@@ -15,7 +16,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import almanac.client.LookupOptions;
 import org.apache.flink.api.common.functions.RuntimeContext;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +65,8 @@ class RotatedTokenTest {
     }
 
     private void answer(HttpExchange exchange) throws IOException {
-        boolean isValid = ("Bearer " + token).equals(exchange.getRequestHeaders().getFirst("Authorization"));
+        boolean isValid =
+                ("Bearer " + token).equals(exchange.getRequestHeaders().getFirst("Authorization"));
         String json = !isValid
                 ? "{'error':{'code':'unauthorized','message':'It is revoked.'}}"
                 : exchange.getRequestMethod().equals("GET")

@@ -1,8 +1,5 @@
 package almanac.cli.api;
 
-import java.util.concurrent.TimeoutException;
-import almanac.reference.Soon;
-import almanac.reference.KnownBug;
 import static almanac.cli.LocalReads.LOCAL;
 import static almanac.cli.LocalReads.ask;
 import static almanac.cli.LocalReads.await;
@@ -27,6 +24,8 @@ import almanac.client.Table;
 import almanac.client.TableName;
 import almanac.client.Token;
 import almanac.client.UploadOptions;
+import almanac.reference.KnownBug;
+import almanac.reference.Soon;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.io.IOException;
@@ -42,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -249,9 +249,14 @@ class LocalTablesTest extends ApiContract {
         awaitLocal(lookups, prices.name(), 1, "a");
 
         prices.drop();
-        await(lookups, new Query(prices.name(), List.of("a")), rows -> codeOf(rows).equals("table_not_found"));
+        await(
+                lookups,
+                new Query(prices.name(), List.of("a")),
+                rows -> codeOf(rows).equals("table_not_found"));
 
-        assertThat(Soon.holds(Duration.ofSeconds(3), () -> ask(lookups, prices.name(), "a").local()))
+        assertThat(Soon.holds(
+                        Duration.ofSeconds(3),
+                        () -> ask(lookups, prices.name(), "a").local()))
                 .as("the client says so itself")
                 .isTrue();
     }

@@ -1,9 +1,9 @@
 package almanac.cli.api;
 
-import almanac.reference.KnownBug;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.util.List;

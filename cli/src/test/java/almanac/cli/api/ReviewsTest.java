@@ -1,8 +1,7 @@
 package almanac.cli.api;
 
-import static java.util.Collections.nCopies;
-import almanac.reference.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.client.Almanac;
@@ -13,6 +12,7 @@ import almanac.client.Table;
 import almanac.client.Upload;
 import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
+import almanac.reference.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -42,7 +42,8 @@ class LeftoversOfCommandsTest {
     @Test
     @KnownBug("faults4-3")
     void downKeepsTheBlockThatAStartOnAFullDiskNeeds() throws Exception {
-        Path pid = Files.createDirectories(file.folderOf(file.nodes().getFirst())).resolve("pid");
+        Path pid =
+                Files.createDirectories(file.folderOf(file.nodes().getFirst())).resolve("pid");
         Files.writeString(pid, "none\n");
 
         LocalCluster.open(file.folder()).down();

@@ -1,12 +1,11 @@
 package almanac.engine.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import almanac.reference.KnownBug;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import almanac.engine.core.Caller;
 import almanac.engine.core.TableName;
@@ -14,6 +13,7 @@ import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.task.Tasks;
 import almanac.format.cells.Keys;
+import almanac.reference.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -212,7 +212,9 @@ class DormantCopiesTest {
 
             scene.isolate(node);
 
-            assertThatCode(() -> lookUp(scene, node, TABLE, 0)).as("a lookup in an outage").doesNotThrowAnyException();
+            assertThatCode(() -> lookUp(scene, node, TABLE, 0))
+                    .as("a lookup in an outage")
+                    .doesNotThrowAnyException();
         });
     }
 

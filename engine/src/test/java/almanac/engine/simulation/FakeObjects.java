@@ -206,7 +206,9 @@ final class FakeObjects {
             @Override
             public boolean seemsWritable() {
                 return !outOfReachOf.contains(life)
-                        && !(network.far.contains(life.id) && network.isCut(life.id, Network.STORE) && (isProbed || hasCalledInACut));
+                        && !(network.far.contains(life.id)
+                                && network.isCut(life.id, Network.STORE)
+                                && (isProbed || hasCalledInACut));
             }
 
             private <T> CompletableFuture<T> transfer(Lane lane, int bytes, String what, Supplier<T> effect) {

@@ -1,6 +1,5 @@
 package almanac.engine.simulation;
 
-import almanac.reference.KnownBug;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import almanac.engine.protocol.Edit;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.TokenOrder;
 import almanac.engine.tenant.Tokens;
+import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,7 +78,9 @@ class FollowersTest {
             enricher.follow(NAME);
 
             scene.cluster.within(30_000, "it has the table", () -> enricher.rowsSent == 10);
-            assertThat(enricher.freshAtMillis.size()).as("the lists that came first").isLessThan(1500);
+            assertThat(enricher.freshAtMillis.size())
+                    .as("the lists that came first")
+                    .isLessThan(1500);
         });
     }
 
@@ -99,7 +101,9 @@ class FollowersTest {
                 mostBytes = Math.max(mostBytes, node.engine.budget().usedBytes());
                 scene.outside.sleep(1);
             }
-            assertThat(mostBytes).as("the bytes that it holds").isLessThanOrEqualTo(node.engine.budget().bytes() * 2 / 3);
+            assertThat(mostBytes)
+                    .as("the bytes that it holds")
+                    .isLessThanOrEqualTo(node.engine.budget().bytes() * 2 / 3);
         });
     }
 

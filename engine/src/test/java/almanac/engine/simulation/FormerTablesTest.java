@@ -1,6 +1,5 @@
 package almanac.engine.simulation;
 
-import almanac.reference.KnownBug;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
@@ -22,6 +21,7 @@ import almanac.engine.usage.UsageLine;
 import almanac.engine.usage.UsageListing;
 import almanac.engine.usage.Use;
 import almanac.format.cells.Keys;
+import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;

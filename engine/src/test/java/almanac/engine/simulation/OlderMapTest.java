@@ -1,11 +1,10 @@
 package almanac.engine.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import almanac.reference.KnownBug;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Recovered;
@@ -17,6 +16,7 @@ import almanac.engine.port.PointerStore.Change;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Tokens;
+import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

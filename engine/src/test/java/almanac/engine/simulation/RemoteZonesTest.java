@@ -1,6 +1,5 @@
 package almanac.engine.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
@@ -10,6 +9,7 @@ import static almanac.engine.simulation.ShardLookupsTest.sharding;
 import static almanac.engine.simulation.ShardLookupsTest.valuesOf;
 import static almanac.engine.simulation.ShardedFileTest.createInShards;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import almanac.engine.catalog.Catalog;

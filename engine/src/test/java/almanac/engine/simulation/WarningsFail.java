@@ -52,7 +52,8 @@ public final class WarningsFail implements SLF4JServiceProvider {
             }
             String message = MessageFormatter.basicArrayFormat(pattern, arguments);
             boolean expected = pattern.contains("keeps failing")
-                    || (World.current().hasDamage && (pattern.contains("damaged") || pattern.contains("no longer has all")))
+                    || (World.current().hasDamage
+                            && (pattern.contains("damaged") || pattern.contains("no longer has all")))
                     || cause instanceof Planted;
             if (level.toInt() >= Level.WARN.toInt() && !expected) {
                 World.current().fail(new AssertionError(message + ": " + cause, cause));

@@ -1,21 +1,21 @@
 package almanac.server.pointer;
 
-import java.nio.file.Files;
-import java.time.Duration;
-import almanac.reference.Soon;
-import almanac.reference.KnownBug;
 import static almanac.server.pointer.PointerGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Membership;
 import almanac.engine.port.PointerStore;
 import almanac.engine.port.PointerStore.SwapResult;
+import almanac.reference.KnownBug;
+import almanac.reference.Soon;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -288,8 +288,9 @@ class PointerChangesTest {
         for (int round = 0; round < 5; round++) {
             CompletableFuture<Boolean> calledIn = new CompletableFuture<>();
             CompletableFuture<Boolean> gone = new CompletableFuture<>();
-            CodeInjectionForTesting.put(Appender.STARTS, (_, follower, _) ->
-                    follower.toString().equals("p3") && calledIn.complete(true) && gone.join());
+            CodeInjectionForTesting.put(
+                    Appender.STARTS,
+                    (_, follower, _) -> follower.toString().equals("p3") && calledIn.complete(true) && gone.join());
             Path own = Files.createDirectory(folder.resolve("round-" + round));
             try (PointerGroup group = PointerGroup.started(own, 3, Map.of())) {
                 group.want(0, 1, 2, 3);
@@ -307,7 +308,9 @@ class PointerChangesTest {
 
                 assertThat(Soon.holds(Duration.ofSeconds(6), () -> {
                             group.put("key", "busy");
-                            return !group.run(leaderOf(group, 0, 1, 2)).settledVoters().isEmpty();
+                            return !group.run(leaderOf(group, 0, 1, 2))
+                                    .settledVoters()
+                                    .isEmpty();
                         }))
                         .as("the change of voters has ended")
                         .isTrue();
