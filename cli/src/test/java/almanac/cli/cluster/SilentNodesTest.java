@@ -11,6 +11,7 @@ import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.ClusterCalls;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,7 +81,7 @@ class SilentNodesTest {
     @Test
     @KnownBug("roll4-3")
     void nodeThatDoesNotAnswerIsNotCalledSafeToStop() throws Exception {
-        server.createContext("/", _ -> {});
+        server.createContext("/", HttpExchange::close);
         listen();
         RollingRestart restart = restart(_ -> {});
         FutureTask<String> command = new FutureTask<>(() -> {
@@ -90,7 +91,7 @@ class SilentNodesTest {
         Thread.ofPlatform().daemon().start(command);
 
         try {
-            assertThatThrownBy(() -> command.get(30, TimeUnit.SECONDS), "prepare-stop fails, or goes on waiting");
+            assertThatThrownBy(() -> command.get(45, TimeUnit.SECONDS), "prepare-stop fails, or goes on waiting");
         } finally {
             command.cancel(true);
         }

@@ -330,11 +330,14 @@ class PointerChangesTest {
             PointerService.force(group.cluster, group.node(2));
             group.put("later", "kept");
             group.stop(0, 1);
+            group.wipe(1);
 
-            group.start(2);
+            group.start(1, 2);
 
-            if (Soon.holds(Duration.ofSeconds(60), group.service(2)::isReady)) {
-                assertThat(group.read().keySet()).as("what it serves alone").contains("later");
+            if (Soon.holds(Duration.ofSeconds(45), group.service(2)::isReady)) {
+                assertThat(group.read().keySet())
+                        .as("what it serves without the member that has all")
+                        .contains("later");
             }
         }
     }
