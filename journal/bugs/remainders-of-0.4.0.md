@@ -34,4 +34,4 @@ These are fixed: [usage-of-a-former-tenant](usage-of-a-former-tenant.md), [the t
 
 ## Test
 
-`PointerChangesTest.forceThatWasNotUsedGivesUpNoWriteThatTheGroupSavedAfterIt` is expected to fail, and shows the first row. No test that is expected to fail shows the table's other rows.
+`PointerChangesTest.forceThatWasNotUsedGivesUpNoWriteThatTheGroupSavedAfterIt` is expected to fail, and shows the first row. follower-deleted-a-lost-fork has one of its own. None shows the table's other rows.
