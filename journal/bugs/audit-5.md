@@ -34,6 +34,15 @@ A model looked at that row again after 0.4.0, and changed nothing. A table that 
 | Refuse the undo | One patch would keep a whole wrong file in place, and the restore that is left gives up every later edit |
 | Name the keys in the reply | The cells would still be there, so it is a warning and no fix. `almanac edits` lists such rows already, among the held ones |
 
+## An attempt at refusing
+
+A refusal need not keep the wrong file in place. It can name the key, and pass once someone has put the whole row or cleared it. [A patch](../../experiments/undo/README.md) does that, and the scripted case then ends with no cell of the undone file.
+It is not in the product, because it is no whole fix, and breaks a promise:
+
+- It skips every key that had an entry before the upload, even an empty one, so its verdict depends on how edits were compacted. Twelve seeds of `FeedHistoriesTest` passed although the model knows no such refusal, so it seldom acts.
+- The rule can't tell an undo from a restore that a patch has raced, or the undone file's row from one that a later merge put and took out. It would refuse those too.
+- The promises say that a patched row stays whole if the file lacks it. An urgent undo would instead wait for a decision on each such row.
+
 ## Cost
 
 Two bytes in the trace of a key that several merges name, and one more read in an undo for edited keys that merges removed.
