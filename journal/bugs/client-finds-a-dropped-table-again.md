@@ -21,7 +21,7 @@ The client notes each such answer of a current node for a table that it has seen
 
 Asking for one version more was considered first. It fails when an edit that the client never saw lies between its version and the drop: a copy at that edit still answers. Sending the drop's version would change the reply to `BATCH`, which clients of 0.4.0 can't read.
 
-The client remembers nothing of names that it has never seen a version of, since events may hold any number of those.
+Two later fixes complete this: [names that the client never read](unread-table-found-after-its-drop.md), and [other proofs that a table is back](remade-table-gives-no-rows-in-an-outage.md).
 
 ## Test
 
@@ -29,4 +29,4 @@ The client remembers nothing of names that it has never seen a version of, since
 
 ## Cost
 
-One request when a dropped table comes back. Until that is answered, as while the pointer service is down, this client gets no rows of it.
+At most one request when a dropped table comes back.

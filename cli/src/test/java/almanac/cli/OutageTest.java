@@ -24,6 +24,7 @@ import almanac.client.TableName;
 import almanac.client.Token;
 import almanac.client.TokenOptions;
 import almanac.engine.core.Role;
+import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.PointerService;
 import java.io.IOException;
@@ -82,6 +83,11 @@ class OutageTest {
     @Test
     void keptTablesAnswerWithAllNodesDeadAlsoInAProcessThatStartsMeanwhile() throws Exception {
         String token = admin.createReadAllToken().secret();
+        Lookups ofRemade = client(token).openLookups(LOCAL);
+        ofRemade.keepLocal("other").join();
+        dropAndMakeAgain(ofRemade);
+        Installation.await(
+                "the new table is local", () -> !ofRemade.localStats().tables().isEmpty());
         Path folder = home.resolve("local");
         Lookups running = client(token).openLookups(LOCAL.withLocalFolder(folder));
         Lookups withoutFolder = client(token).openLookups(LOCAL.withLocalFolder(folder));
@@ -102,8 +108,11 @@ class OutageTest {
                     && holds(almanac.home().resolve("enriched"), "green");
         });
 
+        ofRemade.keepLocal("other").join();
+
         cluster.killAll();
 
+        assertThat(ask(ofRemade, ELSEWHERE, "db").value(0, "team")).isEqualTo("gold");
         assertEnrichesStale(enricher, token);
         assertAnswersStale(running);
         assertThat(running.localStats().staleTables()).isOne();
@@ -123,6 +132,22 @@ class OutageTest {
         cluster.up();
         long version = hosts.delete("db").version();
         assertThat(awaitLocal(waiting, HOSTS, version, "db").found(0)).isFalse();
+    }
+
+    @Test
+    @KnownBug("remade-table-first-read-from-a-stale-copy")
+    void tableThatWasMadeAgainAnswersThoughItsFirstLookupFindsOnlyStaleCopies() throws Exception {
+        Lookups told = client(cluster.config().adminToken()).openLookups();
+        long version = dropAndMakeAgain(told);
+        cluster.kill("serve-2");
+        Lookups other = admin.openLookups();
+        Query query = new Query(ELSEWHERE, List.of("db"), version);
+        await(other, query, rows -> rows.failure().isEmpty());
+
+        cluster.kill(cluster.config().with(Role.POINTER).getFirst().id());
+        await(other, query, rows -> rows.failure().isEmpty() && rows.stale());
+
+        assertThat(codeOf(ask(told, ELSEWHERE, "db"))).isEmpty();
     }
 
     @Test
@@ -185,6 +210,16 @@ class OutageTest {
 
         assertThat(awaitLocal(second, HOSTS, 1, "db").value(0, "team")).isEqualTo("gold");
         Installation.await("the old rows have left the folder", () -> !holds(home.resolve("local"), "blue"));
+    }
+
+    /** Those lookups hear of the drop in between. Returns the new table's version. */
+    private long dropAndMakeAgain(Lookups told) throws Exception {
+        Query query = new Query(ELSEWHERE, List.of("db"));
+        await(told, query, rows -> rows.failure().isEmpty());
+        admin.table(ELSEWHERE).drop();
+        await(told, query, rows -> codeOf(rows).equals("table_not_found") && !rows.stale());
+        Installation.await("it isn't local", () -> told.localStats().tables().isEmpty());
+        return admin.table(ELSEWHERE).replace(Csv.of("host,team\ndb,gold\n")).version();
     }
 
     private void formatAndStart() throws IOException, InterruptedException {

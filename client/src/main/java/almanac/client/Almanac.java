@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Almanac implements AutoCloseable {
     private final Transport transport;
-    private final SeenVersions seen;
+    final SeenVersions seen;
     private final Set<Lookups> opened = ConcurrentHashMap.newKeySet();
     private @Nullable Lookups ofEnrichers;
 
@@ -131,12 +131,15 @@ public final class Almanac implements AutoCloseable {
 
     /** Looks up keys in many tables with one HTTP request. Each query succeeds or fails alone. */
     public List<LookupReply> lookup(List<Query> queries) {
+        long askedAtNanos = KnownTable.now();
         List<Boolean> wereDenied =
                 queries.stream().map(query -> seen.isDenied(query.table())).toList();
         List<LookupReply> replies =
                 lookup(queries, queries.stream().map(this::floorOf).toList());
         return IntStream.range(0, replies.size())
-                .mapToObj(i -> wereDenied.get(i) && replies.get(i).error().isEmpty()
+                .mapToObj(i -> wereDenied.get(i)
+                                && replies.get(i).error().isEmpty()
+                                && !seen.admits(queries.get(i).table(), replies.get(i), askedAtNanos)
                         ? lookUpOnceConfirmed(queries.get(i))
                         : replies.get(i))
                 .toList();
@@ -148,9 +151,7 @@ public final class Almanac implements AutoCloseable {
 
     private LookupReply lookUpOnceConfirmed(Query query) {
         try {
-            if (seen.isDenied(query.table())) {
-                transport.confirm(query.table());
-            }
+            transport.confirm(query.table());
             return lookup(List.of(query), List.of(floorOf(query))).get(0);
         } catch (AlmanacClientException failure) {
             return new LookupReply(failure.problem().json());

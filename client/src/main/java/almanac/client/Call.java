@@ -230,6 +230,21 @@ final class Call {
         return madeKey != null && headers.getOrDefault(IDEMPOTENCY_KEY, "").startsWith(madeKey);
     }
 
+    /**
+     * Whether its reply's version was the table's present one at some time during the call. A caller's own key, or an upload's id, may
+     * bring back an old outcome, and a dry run commits nothing.
+     */
+    boolean getsPresentVersion() {
+        Matcher path = TABLE.matcher(target);
+        if (!"version".equals(expected) || !path.lookingAt()) {
+            return false;
+        }
+        String below = target.substring(path.end());
+        return hasMadeKey()
+                ? !below.startsWith("/uploads") && !below.contains("dry_run=true")
+                : method.equals("GET") && below.isEmpty();
+    }
+
     /** Does nothing to a key that the caller gave. */
     void endMadeKeyWith(String end) {
         if (hasMadeKey()) {

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,14 +104,14 @@ final class HttpCarrier implements Carrier {
     /** Asks for the present version of a table that {@linkplain KnownTable#isDenied was said to be dropped}, unless that is being done. */
     void confirm(KnownTable table) {
         if (confirming.add(table)) {
-            LongConsumer confirmed = table.beginConfirming();
+            long askedAtNanos = KnownTable.now();
             HttpNode node = transport.choose(List.of());
             ask(Call.describing(table.name), node, response -> {
                 confirming.remove(table);
                 if (response == null) {
                     node.suspect();
                 } else if (response.isSuccess()) {
-                    confirmed.accept(response.json().required("version").asLong());
+                    table.noteCurrent(response.json().required("version").asLong(), askedAtNanos);
                 }
             });
         }

@@ -1,7 +1,7 @@
 package almanac.client;
 
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,12 +9,19 @@ import org.jspecify.annotations.Nullable;
  * of which the client has seen a version, and it lasts as long as the client. Thread-safe.
  */
 final class KnownTable {
+    static final long NEVER = Long.MIN_VALUE;
+
+    private static final long ORIGIN_NANOS = System.nanoTime();
+
+    /** Rows that aren't stale have all that was committed this long ago. A second is added for the drift of clocks. */
+    private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(LocalClock.STALE_MILLIS + 1000);
+
     private static final AtomicLongFieldUpdater<KnownTable> SEEN =
             AtomicLongFieldUpdater.newUpdater(KnownTable.class, "seen");
-    private static final AtomicLongFieldUpdater<KnownTable> DENIALS =
-            AtomicLongFieldUpdater.newUpdater(KnownTable.class, "denials");
-    private static final AtomicLongFieldUpdater<KnownTable> OVERTAKEN =
-            AtomicLongFieldUpdater.newUpdater(KnownTable.class, "overtakenDenials");
+    private static final AtomicLongFieldUpdater<KnownTable> DENIED_AT =
+            AtomicLongFieldUpdater.newUpdater(KnownTable.class, "deniedAtNanos");
+    private static final AtomicLongFieldUpdater<KnownTable> CURRENT_AS_OF =
+            AtomicLongFieldUpdater.newUpdater(KnownTable.class, "currentAsOfNanos");
 
     final TableName name;
     final int hash;
@@ -36,16 +43,28 @@ final class KnownTable {
 
     private volatile long seen;
 
-    /** How often a current node has said that there is no such table, and how many of those are known to be older than {@link #seen}. */
-    private volatile long denials;
+    /** When a current node last said that there is no such table. */
+    private volatile long deniedAtNanos;
 
-    private volatile long overtakenDenials;
+    /** {@link #seen} covers all that was committed before this. It is kept up only while the table is denied. */
+    private volatile long currentAsOfNanos = NEVER + 1;
 
-    KnownTable(TableName name) {
+    KnownTable(TableName name, long deniedAtNanos) {
         this.name = name;
         this.hash = name.hashCode();
         this.tenant = name.tenantNumber();
         this.nameBytes = ExactText.utf8(name.toString());
+        this.deniedAtNanos = deniedAtNanos;
+    }
+
+    /** The clock by which denials are dated. Unlike {@link LocalClock}, it never runs ahead. */
+    static long now() {
+        return at(System.nanoTime());
+    }
+
+    /** On that clock. */
+    static long at(long nanoTime) {
+        return nanoTime - ORIGIN_NANOS;
     }
 
     /** The newest version that the client has written or read. */
@@ -61,23 +80,34 @@ final class KnownTable {
 
     /**
      * Whether it was last said to be dropped. Nothing tells the drop's version, so any rows may be from a copy that has missed it. They count
-     * only once the table's present version has been asked for. Read this before {@link #seen}.
+     * only once some version is known to have been the table's present one since. Read this before {@link #seen}.
      */
     boolean isDenied() {
-        return denials > overtakenDenials;
+        return deniedAtNanos >= currentAsOfNanos;
     }
 
-    void noteDenied() {
-        DENIALS.incrementAndGet(this);
+    boolean wasEverDenied() {
+        return deniedAtNanos != NEVER;
     }
 
-    /** Call it just before asking for the table's present version, and hand that to the result. */
-    LongConsumer beginConfirming() {
-        long before = denials;
-        return version -> {
+    void noteDenied(long atNanos) {
+        DENIED_AT.accumulateAndGet(this, atNanos, Math::max);
+    }
+
+    /** That version has all that was committed before that time. */
+    void noteCurrent(long version, long asOfNanos) {
+        if (isDenied() && asOfNanos > deniedAtNanos) {
             saw(version);
-            OVERTAKEN.accumulateAndGet(this, before, Math::max);
-        };
+            CURRENT_AS_OF.accumulateAndGet(this, asOfNanos, Math::max);
+        }
+    }
+
+    /** Notes rows that may have been asked for while it was denied. Returns whether they are known to be from after the drop. */
+    boolean admits(long version, boolean isStale, long askedAtNanos) {
+        if (!isStale) {
+            noteCurrent(version, askedAtNanos - FRESH_NANOS);
+        }
+        return !isDenied() && version >= seen;
     }
 
     /** For a version that a recovery has lost. */

@@ -328,7 +328,7 @@ final class Lane {
         } else if (problem == null && lookup.trouble != null && carrier instanceof Link link) {
             followIfAhead(link, lookup, rows.version());
         }
-        if (problem == null && lookup.followsDenial) {
+        if (problem == null && mayPredateDrop(lookup, rows)) {
             repeatOnceConfirmed(carrier, lookup);
         } else if (problem == null && !learn(lookup, rows)) {
             repeat(lookup, 0);
@@ -340,9 +340,19 @@ final class Lane {
         }
     }
 
+    /** A table's record, which its first rows make, takes over what was said of its name. */
+    private boolean mayPredateDrop(PendingLookup lookup, Rows rows) {
+        if (lookup.table != null && !lookup.followsDenial) {
+            return false;
+        }
+        KnownTable table = seen.known(lookup.query.table());
+        return table.wasEverDenied()
+                && !table.admits(rows.version(), rows.stale(), KnownTable.at(lookup.startedAtNanos()));
+    }
+
     /** Meanwhile it goes on to the other copies, which may know of the drop. */
     private void repeatOnceConfirmed(Carrier carrier, PendingLookup lookup) {
-        KnownTable table = Objects.requireNonNull(lookup.table);
+        KnownTable table = seen.known(lookup.query.table());
         if (table.isDenied()) {
             http.confirm(table);
             failed(carrier, lookup, BEFORE_DROP);

@@ -274,6 +274,9 @@ final class LocalLookups {
                 || listing.tables().contains(query.table().table())) {
             return null;
         }
+        if (isFresh) {
+            seen.noteDenied(query.table(), tenant.listedAtNanos);
+        }
         return isFresh || (tenant.isUsable(nowMillis) && mayAnswerStale(tenant, query, expected))
                 ? Rows.noLocalTable(query, !isFresh)
                 : null;

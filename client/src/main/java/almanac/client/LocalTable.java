@@ -174,6 +174,7 @@ final class LocalTable extends Followed {
             currentAsOfMillis = asOfMillis;
             isConfirmed = true;
             date(held);
+            owner.noteCurrent(table, held.version, asOfMillis);
             if (probe != null) {
                 probe = null;
             }

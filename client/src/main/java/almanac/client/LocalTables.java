@@ -236,6 +236,15 @@ final class LocalTables {
         }
     }
 
+    /** Ends a denial that is older. */
+    void noteCurrent(TableName name, long version, long asOfMillis) {
+        if (seen.isDenied(name)) {
+            long nowNanos = KnownTable.now();
+            long ageMillis = LocalClock.now() + 1 - asOfMillis;
+            seen.noteCurrent(name, version, nowNanos - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+        }
+    }
+
     long seenVersion(TableName name) {
         KnownTable known = seen.find(name);
         return known == null ? 0 : known.seen();
@@ -363,6 +372,7 @@ final class LocalTables {
             return image != null && nowMillis <= image.usableUntilMillis;
         }
         return nowMillis <= image.freshUntilMillis
+                && !seen.isDenied(table.table)
                 && (image.version >= seenVersion(table.table) || table.currentAsOfMillis > sinceMillis);
     }
 

@@ -20,6 +20,9 @@ final class LocalTenant extends Followed {
 
     volatile @Nullable Listing listing;
 
+    /** When a node sent it, by {@link KnownTable#now}. Read this after it. */
+    volatile long listedAtNanos = KnownTable.NEVER;
+
     /** Whether its list is to be followed. False while it is only known from the folder. */
     volatile boolean isWanted;
 
@@ -112,6 +115,7 @@ final class LocalTenant extends Followed {
 
     private void adopt(Listing next) {
         offered = null;
+        listedAtNanos = KnownTable.now();
         listing = next;
         owner.listed(this, next);
     }

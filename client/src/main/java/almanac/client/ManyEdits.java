@@ -34,7 +34,7 @@ final class ManyEdits {
         final TableEdit edit;
         final byte[] json;
 
-        /** The tenant's id under which an earlier call sent it. */
+        /** The tenant's id under which an earlier sending may have saved it. */
         @Nullable
         String earlierTenantId;
 
@@ -45,6 +45,9 @@ final class ManyEdits {
         /** Null unless a result has left it open. */
         @Nullable
         Problem leftOpenBy;
+
+        /** Whether a passing failure has tied it to {@link #tenantId}. */
+        boolean isTied;
 
         /** Whether it was in a request whose reply was lost. */
         boolean wasLost;
@@ -80,7 +83,7 @@ final class ManyEdits {
     /** For the edits that are new. Empty for a tenant whose id isn't to be sent. */
     private final Map<String, Optional<String>> tenantIds = new HashMap<>();
 
-    /** Those that may have got one of these edits. None of the others may go to the next tenant of that name. */
+    /** Those that may have saved one of these edits. None of the others may go to the next tenant of that name. */
     private final Set<String> reachedTenants = new HashSet<>();
 
     ManyEdits(Transport transport, List<TableEdit> edits) {
@@ -141,9 +144,11 @@ final class ManyEdits {
     /** Returns what has left the first of them open that is worth sending again. */
     private @Nullable Problem sendFirst() {
         try {
+            List<Pending> next = open.subList(0, Math.min(open.size(), EDITS_AT_ONCE));
+            askForIds(next);
             List<byte[]> first = new ArrayList<>();
             int bytes = 0;
-            for (Pending pending : open) {
+            for (Pending pending : next) {
                 byte[] json = tied(pending);
                 bytes += json.length;
                 if (!fits(first.size(), bytes)) {
@@ -156,15 +161,40 @@ final class ManyEdits {
             for (int index = 0; index < first.size(); index++) {
                 Pending pending = open.get(index);
                 pending.wasLost |= call.hadOtherAttempt();
-                if (pending.wasLost || !isOfOtherTenant(new Problem(0, results.path(index)))) {
+                if (pending.wasLost || results.path(index).has("version")) {
                     reachedTenants.add(pending.edit.table().tenant());
                 }
             }
-            return judge(results, first.size());
+            Problem leftOpen = judge(results, first.size());
+            // Only now, since a passing failure beside tenant_changed doesn't show that the id was right.
+            next.stream()
+                    .filter(pending -> pending.isTied)
+                    .forEach(pending -> reachedTenants.add(pending.edit.table().tenant()));
+            return leftOpen;
         } catch (AlmanacClientException failure) {
             open.forEach(pending -> fail(pending, failure));
             return null;
         }
+    }
+
+    /** For those tenants of the new edits whose ids this call lacks. */
+    private void askForIds(List<Pending> next) {
+        Map<String, TenantIds.Write> lacking = new HashMap<>();
+        for (Pending pending : next) {
+            String tenant = pending.edit.table().tenant();
+            if (!pending.edit.namesTenantId()) {
+                pending.earlierTenantId = earlierId(pending);
+                if (pending.earlierTenantId == null && !tenantIds.containsKey(tenant)) {
+                    lacking.putIfAbsent(tenant, pending.write());
+                }
+            }
+        }
+        tenantIds.putAll(transport.tenantIds().presentIds(lacking.values()));
+    }
+
+    private @Nullable String earlierId(Pending pending) {
+        String sent = pending.isTied ? pending.tenantId : pending.edit.sentTenantId();
+        return sent != null ? sent : transport.tenantIds().earlierId(pending.write());
     }
 
     /** Its JSON, with its tenant's id if the token outlives tenants. */
@@ -172,21 +202,13 @@ final class ManyEdits {
         if (pending.edit.namesTenantId()) {
             return pending.json;
         }
-        TenantIds ids = transport.tenantIds();
-        TenantIds.Write write = pending.write();
-        String sent = pending.edit.sentTenantId();
-        pending.earlierTenantId = sent != null ? sent : ids.earlierId(write);
         String id = pending.earlierTenantId != null
                 ? pending.earlierTenantId
                 : tenantIds
-                        .computeIfAbsent(write.tenant(), unused -> Optional.ofNullable(ids.presentId(write)))
+                        .getOrDefault(pending.edit.table().tenant(), Optional.empty())
                         .orElse(null);
         pending.tenantId = id;
         return id == null ? pending.json : pending.edit.json(id);
-    }
-
-    private static boolean isOfOtherTenant(Problem problem) {
-        return problem.code().equals("tenant_changed");
     }
 
     /** Returns false unless the edit is new, and only had an old id from this client's memory. */
@@ -227,7 +249,8 @@ final class ManyEdits {
                 continue;
             }
             Problem problem = new Problem(result.required("status").asInt(), result);
-            if (isOfOtherTenant(problem)) {
+            pending.isTied |= Response.isPassing(problem.status());
+            if (problem.code().equals("tenant_changed")) {
                 if (tieAnew(pending, problem)) {
                     first = first == null ? problem : first;
                 } else {

@@ -15,6 +15,7 @@ final class SeenVersions {
     /** Open addressing. A slot is filled once, under the lock, and is read without it. */
     private volatile @Nullable KnownTable[] slots = new KnownTable[64];
 
+    private final Denials ofUnseen = new Denials();
     private int tables;
     private boolean hasLocalTables;
 
@@ -100,7 +101,7 @@ final class SeenVersions {
                 }
             }
         }
-        table = new KnownTable(name);
+        table = new KnownTable(name, ofUnseen.of(name));
         insert(all, table);
         slots = all;
         return table;
@@ -167,7 +168,7 @@ final class SeenVersions {
         }
     }
 
-    /** Notes what a failure says of a table that the client has seen. */
+    /** Notes what a failure says of a table. */
     void noteIfDenied(TableName table, Problem problem) {
         if (problem.code().equals("table_not_found") && !problem.stale()) {
             noteDenied(table);
@@ -176,16 +177,44 @@ final class SeenVersions {
 
     /** A current node has said that there is no such table. */
     void noteDenied(TableName table) {
+        noteDenied(table, KnownTable.now());
+    }
+
+    /** @param atNanos by {@link KnownTable#now} */
+    void noteDenied(TableName table, long atNanos) {
         KnownTable known = find(table);
         if (known != null) {
-            known.noteDenied();
+            known.noteDenied(atNanos);
+        } else if (atNanos > ofUnseen.of(table)) {
+            noteUnseenDenied(table, atNanos);
+        }
+    }
+
+    private synchronized void noteUnseenDenied(TableName table, long atNanos) {
+        KnownTable known = find(table);
+        if (known != null) {
+            known.noteDenied(atNanos);
+        } else {
+            ofUnseen.note(table, atNanos);
         }
     }
 
     /** See {@link KnownTable#isDenied}. */
     boolean isDenied(TableName table) {
         KnownTable known = find(table);
-        return known != null && known.isDenied();
+        return known == null ? ofUnseen.of(table) != KnownTable.NEVER : known.isDenied();
+    }
+
+    /** See {@link KnownTable#admits}. */
+    boolean admits(TableName table, CopyReply reply, long askedAtNanos) {
+        return known(table).admits(reply.version(), reply.stale(), askedAtNanos);
+    }
+
+    /** See {@link KnownTable#noteCurrent}. */
+    void noteCurrent(TableName table, long version, long asOfNanos) {
+        if (version > 0) {
+            known(table).noteCurrent(version, asOfNanos);
+        }
     }
 
     private long of(TableName table) {

@@ -404,9 +404,10 @@ public final class Table {
     }
 
     private <T extends CopyReply> T read(long minVersion, LongFunction<T> lookup) {
+        long askedAtNanos = KnownTable.now();
         boolean wasDenied = seen.isDenied(name);
         T reply = seen.read(seen.floor(name, minVersion), lookup);
-        if (!wasDenied) {
+        if (!wasDenied || seen.admits(name, reply, askedAtNanos)) {
             return reply;
         }
         transport.confirm(name);

@@ -1,8 +1,19 @@
 package almanac.client;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,6 +29,7 @@ final class TenantIds {
     static final String HEADER = "Almanac-Tenant-Id";
 
     private static final int MOST_KEPT = 100_000;
+    private static final int QUESTIONS_AT_ONCE = 32;
     private static final String IN_KEY = ".tenant-";
     private static final Pattern KEY_WITH_ID =
             Pattern.compile("[0-9a-f-]{36}" + Pattern.quote(IN_KEY) + "([0-9a-f]{16})");
@@ -64,13 +76,53 @@ final class TenantIds {
     }
 
     /** For a new write. It may be out of date. Null if the token needs none, or may not know it. */
-    @Nullable
-    String presentId(Write write) {
+    private @Nullable String presentId(Write write) {
         if (!outlivesTenants) {
             return null;
         }
         String known = byTenant.get(write.tenant());
         return known != null ? known : ask(write);
+    }
+
+    /** As {@link #presentId}, by tenant, for writes to different tenants. */
+    Map<String, Optional<String>> presentIds(Collection<Write> writes) {
+        Map<String, Optional<String>> ids = new ConcurrentHashMap<>();
+        List<Runnable> questions = new ArrayList<>();
+        for (Write write : writes) {
+            Runnable question = () -> ids.put(write.tenant(), Optional.ofNullable(presentId(write)));
+            if (outlivesTenants && writes.size() > 1 && !byTenant.containsKey(write.tenant())) {
+                questions.add(question);
+            } else {
+                question.run();
+            }
+        }
+        if (!questions.isEmpty()) {
+            runSideBySide(questions, writes.iterator().next().key());
+        }
+        return ids;
+    }
+
+    /** The first failure ends them all. */
+    private static void runSideBySide(List<Runnable> questions, String idempotencyKey) {
+        ExecutorService threads = Executors.newFixedThreadPool(QUESTIONS_AT_ONCE, work -> {
+            Thread thread = new Thread(work, "almanac-tenant-ids");
+            thread.setDaemon(true);
+            return thread;
+        });
+        try {
+            CompletionService<Boolean> answers = new ExecutorCompletionService<>(threads);
+            questions.forEach(question -> answers.submit(question, true));
+            for (int left = questions.size(); left > 0; left--) {
+                Objects.requireNonNull(Waits.of(answers::take)).get();
+            }
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new OutcomeUnknownException(Problem.interrupted(), idempotencyKey);
+        } catch (ExecutionException failed) {
+            throw failed.getCause() instanceof RuntimeException own ? own : new CompletionException(failed.getCause());
+        } finally {
+            threads.shutdownNow();
+        }
     }
 
     /** Notes and returns the id that {@code tenant_changed} gives, if it gives one. */

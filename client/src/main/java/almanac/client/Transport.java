@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the cluster's nodes in turn, passing over those that have not been answering. Thread-safe. */
@@ -109,6 +108,7 @@ final class Transport {
     Response send(Call call) {
         call.actFor(options.actor());
         TableName table = call.table();
+        long sentAtNanos = KnownTable.now();
         Response response;
         try {
             response = new Exchange(this, call, options).run();
@@ -126,6 +126,9 @@ final class Transport {
         tenantIds.settled(call);
         if (table != null) {
             seen.sawIn(table, response);
+            if (call.getsPresentVersion()) {
+                seen.noteCurrent(table, response.json().path("version").asLong(0), sentAtNanos);
+            }
         }
         TableName edited = call.edited();
         if (edited != null) {
@@ -136,8 +139,9 @@ final class Transport {
 
     /** For rows of a table that {@linkplain KnownTable#isDenied was said to be dropped}. Throws if it still is. Otherwise, look them up again. */
     void confirm(TableName table) {
-        LongConsumer confirmed = seen.known(table).beginConfirming();
-        confirmed.accept(send(Call.describing(table)).json().required("version").asLong());
+        if (seen.isDenied(table)) {
+            send(Call.describing(table));
+        }
     }
 
     /** Only a node that the user has named counts, so the token goes to no other. */

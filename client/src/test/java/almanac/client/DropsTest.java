@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 
 /** A client has seen version 1. The table is edited at 2, dropped at 3 and made again at 4, while some copies stay at 2. */
@@ -94,6 +95,84 @@ class DropsTest extends FakeCluster {
             assertThat(prices.get("k").version()).isEqualTo(version);
             assertThat(descriptions()).isEqualTo(described);
         }
+    }
+
+    @Test
+    void clientThatNeverReadATableFindsNoRowFromBeforeItsDrop() {
+        lookups = almanac.openLookups(PATIENT.withDeadline(Duration.ofMinutes(1)));
+        copies.forEach(copy -> copy.errorsByTable.put("acme/prices", "TABLE_NOT_FOUND No. stale=0"));
+        assertThat(lookups.getAll(List.of(query("k")))).allMatch(Rows::isNoTable);
+
+        copies.forEach(copy -> copy.stale = true);
+        setCopiesTo(2);
+        CompletableFuture<List<Rows>> later = lookups.getAllAsync(Collections.nCopies(20, query("k")));
+        await(() -> later.isDone() || descriptions() > 1);
+        assertThat(later).isNotDone();
+
+        setCopiesTo(4);
+        ofDescription = rowsAt(4);
+        assertThat(later.join()).allMatch(rows -> rows.version() == 4);
+    }
+
+    @Test
+    void namesThatAreForgottenToSaveMemoryStillCountAsDropped() {
+        ofCopy = NO_TABLE;
+        assertThatThrownBy(() -> almanac.table(PRICES).get("k")).isInstanceOf(RefusedException.class);
+        TableName neverMissing = TableName.parse("acme/hosts");
+        assertThat(almanac.seen.isDenied(neverMissing)).isFalse();
+
+        for (int name = 0; name < 2 * Denials.MOST_KEPT; name++) {
+            almanac.seen.noteDenied(new TableName("tenant" + name, "prices"));
+        }
+
+        assertThat(almanac.seen.isDenied(neverMissing)).isTrue();
+        ofCopy = staleRowsAt(2);
+        assertThatThrownBy(() -> almanac.table(PRICES).get("k")).isInstanceOf(RefusedException.class);
+    }
+
+    @Test
+    void rowsLongAfterADropCountWithoutAQuestionUnlessTheyAreStale() {
+        ofCopy = staleRowsAt(2);
+        deniedAgo(Duration.ofSeconds(20));
+        assertThatThrownBy(() -> almanac.table(PRICES).get("k")).isInstanceOf(RefusedException.class);
+        ofCopy = rowsAt(4);
+        setCopiesTo(4);
+        List<ToLongFunction<Almanac>> ways = List.of(
+                client -> client.table(PRICES).get("k").version(),
+                client -> client.lookup(List.of(query("k"))).get(0).version(),
+                client -> client.openLookups(PATIENT.withDeadline(Duration.ofSeconds(30)))
+                        .get(PRICES, "k")
+                        .version());
+
+        for (ToLongFunction<Almanac> way : ways) {
+            try (Almanac client = Almanac.connect(http.url().toString(), "secret")) {
+                client.seen.noteDenied(
+                        PRICES, KnownTable.now() - Duration.ofSeconds(20).toNanos());
+                assertThat(way.applyAsLong(client)).isEqualTo(4);
+                assertThat(client.seen.isDenied(PRICES)).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void ownWriteEndsADropUnlessItsOutcomeMayBeAnOldOne() {
+        Table prices = almanac.table(PRICES);
+        deniedAgo(Duration.ofMillis(1));
+        ofCopy = staleRowsAt(2);
+        prices.delete("k", WriteOptions.DEFAULT.idempotencyKey("used before"));
+        assertThat(almanac.seen.isDenied(PRICES)).isTrue();
+
+        ofCopy = staleRowsAt(4);
+        prices.replace(Csv.of("key\nk\n"));
+        assertThat(prices.get("k").version()).isEqualTo(4);
+    }
+
+    private void deniedAgo(Duration time) {
+        almanac.seen.noteDenied(PRICES, KnownTable.now() - time.toNanos());
+    }
+
+    private static Answer staleRowsAt(long version) {
+        return Answer.ok(rowsAt(version).body().replace("false", "true"));
     }
 
     private void setCopiesTo(long version) {

@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import almanac.client.FakeHttpNode.Answer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Phaser;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -16,6 +22,9 @@ class TenantIdsTest {
     private static final Answer SAVED = Answer.ok("{'version': 5}");
 
     private volatile Supplier<Answer> ownTenant = () -> SAVED;
+
+    /** An edit whose key is one of these gets that status once, whatever its id. */
+    private final Set<String> failingKeys = new HashSet<>(Set.of("400", "429", "503"));
 
     @AutoClose
     private final FakeHttpNode node = new FakeHttpNode(this::answer);
@@ -106,6 +115,50 @@ class TenantIdsTest {
                 .isInstanceOf(Outcome.Unknown.class);
     }
 
+    @Test
+    void editThatFailsBeforeItsIdIsCheckedLeavesTheOthersFreeToGoToThePresentTenant() {
+        for (String failing : List.of("400", "429", "503")) {
+            node.tenantId = "1".repeat(16);
+            try (Almanac client = connect("secret")) {
+                client.table("acme/prices").delete("a");
+                makeAgain();
+
+                List<Outcome<Commit>> outcomes = client.edit(List.of(
+                        TableEdit.of("acme/hosts", Edit.delete(failing)),
+                        TableEdit.of("acme/prices", Edit.delete("b"))));
+
+                assertThat(outcomes.get(0))
+                        .isInstanceOf(failing.equals("400") ? Outcome.Refused.class : Outcome.Unknown.class);
+                assertThat(outcomes.get(1)).isInstanceOf(Outcome.Committed.class);
+            }
+        }
+    }
+
+    @Test
+    void idsOfManyTenantsAreAskedForSideBySide() {
+        int tenants = 8;
+        Phaser together = new Phaser(tenants);
+        node.ignores = exchange -> {
+            if (exchange.getRequestURI().getPath().endsWith("/id") && together.getPhase() == 0) {
+                together.arriveAndAwaitAdvance();
+            }
+            return false;
+        };
+        ClientOptions patient = ClientOptions.DEFAULT.withPatience(Duration.ofMinutes(1));
+
+        try (Almanac client = Almanac.connect(List.of(node.url()), "secret", patient)) {
+            assertThat(client.edit(IntStream.range(0, 2 * tenants)
+                            .mapToObj(edit -> TableEdit.of("t" + edit % tenants + "/prices", Edit.delete("a")))
+                            .toList()))
+                    .allMatch(Outcome.Committed.class::isInstance);
+        } finally {
+            together.forceTermination();
+        }
+        assertThat(node.idQuestions).hasValue(tenants);
+        assertThat(JsonTree.parse(node.requests.get(0).body()).path("edits"))
+                .allMatch(edit -> edit.path("tenant_id").asString("").equals(node.tenantId));
+    }
+
     private void makeAgain() {
         node.tenantId = NEXT;
         ownTenant = () -> SAVED;
@@ -115,12 +168,18 @@ class TenantIdsTest {
         if (!request.target().equals("/v1/edits")) {
             return answer(request.headers().getFirst(TenantIds.HEADER));
         }
-        Answer own =
-                answer(JsonTree.parse(request.body()).at("/edits/0/tenant_id").asString(null));
-        return own.equals(Answer.HANG_UP)
-                ? own
-                : Answer.ok("{'results':[{'status':" + own.status() + ","
-                        + own.body().substring(1) + "]}");
+        List<String> results = new ArrayList<>();
+        for (JsonTree edit : JsonTree.parse(request.body()).path("edits")) {
+            String key = edit.path("key").asString("");
+            Answer own = failingKeys.remove(key)
+                    ? Answer.error(Integer.parseInt(key), "early")
+                    : answer(edit.path("tenant_id").asString(null));
+            if (own.equals(Answer.HANG_UP)) {
+                return own;
+            }
+            results.add("{'status':" + own.status() + "," + own.body().substring(1));
+        }
+        return Answer.ok("{'results':" + results + "}");
     }
 
     private Answer answer(String id) {
