@@ -17,7 +17,7 @@ The fix of `room-outside-quotas` counted each rewritten file whole, also against
 
 ## Fix
 
-Rewritten files no longer count. The cost is that this part of `room-outside-quotas` is open again.
+Rewritten files no longer count. That part of [room-outside-quotas](room-outside-quotas.md) later got a bound of its own.
 
 ## Test
 

@@ -17,7 +17,7 @@ The fix of `room-outside-quotas` counted the trail of merges, which doesn't expi
 
 ## Fix
 
-The trail no longer counts. The cost is that this part of `room-outside-quotas` is open again.
+The trail no longer counts. That part of [room-outside-quotas](room-outside-quotas.md) later got a bound of its own.
 
 ## Test
 

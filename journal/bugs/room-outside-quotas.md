@@ -1,7 +1,7 @@
 # A tenant could take room that no quota counted
 
 Names: room-outside-quotas, dropped-pointers-fill-nodes
-State: open
+State: fixed, from level 7
 
 ## Who found it
 
@@ -23,15 +23,24 @@ To refuse restores would break a fourth. So each kind but rewritten files is fre
 
 A tenant can therefore still hold several times its quota, and restores can make that much live, after which its uploads are refused. What changed is that there is a bound.
 
-## What is open
+## Merges and dry runs
 
-The trail of merges and rewritten files count toward no quota. Counting them refused uploads that the manual allows (`r1-vback-1`, `r1-vback-2`), and was undone. The rest, `dropped-pointers-fill-nodes` too, is fixed.
+Up to 0.4.0 the trail of merges, rewritten files and the lists of dry runs counted toward no quota. Counting them in `storage_bytes` refused nightly files (`r1-vback-1`, `r1-vback-2`), and was undone.
 
 A third model built a milder count: both as earlier files, free up to three times the quota. In the simulation, a tenant had two tables that filled two thirds of its quota. After 24 merges that changed every row of one but not its size, the other's nightly file got 507. It was not landed.
 
 Any bound by the quota has that fault. The manual lets a table take any number of merges that don't grow it, and keeps each of their versions for the history's length, so their bytes grow with their number. A fix must refuse some uploads, or end some history early. That is a change of the promises.
 
-The two tests show the same conflict. `trailOfMergesCountsUntilTheNextFile` wants one merge to count, and `mergesThatChangeNoSizeLeaveRoomForNightlyFiles` wants nine not to. Whoever changes the promises must replace one of them.
+A fourth model made that change, and chose to refuse, since a history that ends early is a silent loss. These bytes are now `Leftovers`, with a bound of their own, so they never count in `storage_bytes`.
+
+- Each commit adds to its snapshot what it leaves to the history: the files that its base no longer names, its reports, and the runs of an upload that commits nothing. The count expires with the history, and a purge ends it.
+- The trail and the stamps don't expire, so they count as they are, beyond three times their table.
+- Past three times the quota, merges and dry runs get 507. Whole files go on to six times, so merges stop no nightly file.
+- A merge or a fold doesn't write a file anew whose old form would pass the bound. Without that, the last merge overshot it by a whole file.
+
+To count only the rewritten files that a base lists would have needed no new field. But it misses small tables, which lie in packs, and the rows that a compaction drops.
+
+Two things stay uncounted: the outcome of each request, of about 500 bytes, and the runs of an attempt that is aborted or started over while it is built.
 
 ## Added columns
 
@@ -45,9 +54,19 @@ A model fixed that: the byte counts from the moment that the column is added, wh
 
 ## Cost
 
+A tenant near its quota can no longer merge without end. The count is a new field of the snapshot, of about 20 bytes, and of the message that closes an upload. Uploads that run at once may pass the bound.
+
 A base lists the size of each earlier file, in its format 5. Files that an earlier release replaced count as nothing until they expire. The limits on dropped tables and open parts are checked before a commit, so requests that run at once may pass them by a little.
 A tenant that uses new names for good must in the end reuse some, or have `tables` raised. To delete such a pointer would give a name's versions out twice.
 
 ## Test
 
-In `HardQuotasTest`, one for each kind but rewritten files, which `BaseTest` sorts, and `nightlyFilesThatFillTheQuotaGoOn` as a guard. `trailOfMergesCountsUntilTheNextFile`, `filesThatMergesHaveWrittenAnewAreRefusedOrCounted` and `listsOfDryRunsAreRefusedOrCounted` are expected failures.
+In `HardQuotasTest`, one for each kind but rewritten files, which `BaseTest` sorts, and `nightlyFilesThatFillTheQuotaGoOn` as a guard.
+
+The three expected failures were changed:
+
+- `trailOfMergesCountsUntilTheNextFile` wanted one merge to count in `history_bytes`, which `mergesThatChangeNoSizeLeaveRoomForNightlyFiles` forbids. `recordOfMergesIsBoundedThoughItOutlastsTheHistory` replaces it.
+- `filesThatMergesHaveWrittenAnewAreRefusedOrCounted` now waits for a round of the cleaner. The row files as they were sent, which go then, put a single merge over its limit.
+- `listsOfDryRunsAreRefusedOrCounted` now measures the runs that uploads own. The outcomes of its 19 requests alone were over its limit, even where they were refused.
+
+Their limits are the same. `mergesThatChangeNoSizeLeaveRoomForNightlyFiles` is unchanged, and stays within the least bound of 12 MiB. `runsOfDryRunsOfMergesAreBounded` and `mergesThatHaveLeftTooMuchStopNoNightlyFileAndGoOnAfterAPurgeOrTheHistory` are new.

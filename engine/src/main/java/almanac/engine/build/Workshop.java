@@ -2,6 +2,8 @@ package almanac.engine.build;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Workspace;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Horizon;
 import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
@@ -11,6 +13,7 @@ import almanac.engine.task.Permits;
 import almanac.engine.tenant.Quotas;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Table;
 import java.util.function.Supplier;
 
 /**
@@ -63,6 +66,12 @@ public record Workshop(
         return recordBytes <= sizes.smallUploadBytes()
                 ? smallMerges.with(tenant, recordBytes * 3 / 2, merge)
                 : inTurn(recordBytes, merge);
+    }
+
+    /** Whether the table's history, and its tenant's quota, have room for another file that is written anew. */
+    public boolean mayRewrite(Catalog catalog, TableName name, Table table) {
+        return table.base().mayBeRewritten(Horizon.of(catalog).history().expiredBefore())
+                && quotas.mayRewrite(name, table.base().file());
     }
 
     /** How many bytes of records a difference from this file may have. The upload that has more is stored whole. */

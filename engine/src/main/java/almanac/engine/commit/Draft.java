@@ -3,6 +3,7 @@ package almanac.engine.commit;
 import almanac.engine.admit.Leases;
 import almanac.engine.catalog.Deadlines;
 import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.Transaction;
@@ -18,8 +19,10 @@ import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Remembered;
 import almanac.engine.storage.PackShares;
 import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.Leftovers;
 import almanac.engine.tenant.TenantId;
 import almanac.engine.tenant.Token;
+import almanac.format.bytes.Address;
 import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileRef;
@@ -62,6 +65,7 @@ final class Draft implements AutoCloseable {
     private Table table;
     private Deadlines deadlines;
     private boolean changed;
+    private long unusedBytes;
 
     Draft(Node node, TableName name, TableWriter.Committed before, long lastSwapRevision, Leases outputs, Lane lane) {
         this.lane = lane;
@@ -347,7 +351,31 @@ final class Draft implements AutoCloseable {
     Share toShare() {
         // The mirror may not have shown a recovery or a forced start yet.
         transaction.require(recovered.unchanged());
-        return new Share(this, added, Horizon.of(node.catalog()));
+        return new Share(this, added, Horizon.of(node.catalog()), leftoverBytes());
+    }
+
+    /** For runs that an upload has saved, and that no version will name. */
+    void leaveBehind(long bytes) {
+        unusedBytes += bytes;
+    }
+
+    /** What this commit adds to the table's {@link Leftovers}. */
+    private long leftoverBytes() {
+        // An upload's end is remembered under its id, and perhaps under its key too.
+        Map<Long, Long> reports = new HashMap<>();
+        for (Remembered remembered : added.values()) {
+            if (remembered.outcome() instanceof Outcome.Ended end) {
+                reports.merge(end.upload(), end.reportBytes(), Math::max);
+            }
+        }
+        long bytes = unusedBytes;
+        for (long report : reports.values()) {
+            bytes += report;
+        }
+        if (table.snapshot().base().address() instanceof Address.Inline) {
+            bytes += Leftovers.displaced(before().base(), table.base());
+        }
+        return bytes == 0 || Level.of(node.catalog()) < Leftovers.LEVEL ? 0 : bytes;
     }
 
     /** {@code claim} is that of the pack which has its files. */

@@ -40,6 +40,7 @@ final class Share {
     private final Draft draft;
     private final Map<Key, Remembered> outcomes;
     private final Horizon horizon;
+    private final long leftoverBytes;
     private final long tag;
     private final boolean isBaseNew;
 
@@ -49,7 +50,8 @@ final class Share {
     private final Map<FileRef, FileRef> addresses = HashMap.newHashMap(5);
     private final List<Written> written = new ArrayList<>(5);
 
-    Share(Draft draft, Map<Key, Remembered> outcomes, Horizon horizon) {
+    Share(Draft draft, Map<Key, Remembered> outcomes, Horizon horizon, long leftoverBytes) {
+        this.leftoverBytes = leftoverBytes;
         this.draft = draft;
         this.outcomes = outcomes;
         this.horizon = horizon;
@@ -78,7 +80,7 @@ final class Share {
         snapshot = snapshot.move(baseFile, UnaryOperator.identity(), place).moveChange(place);
         int freshBytes = pack.size() - freshStart;
 
-        Table table = new Table(counted(snapshot, pack.size() - start), base);
+        Table table = new Table(withLeftovers(counted(snapshot, pack.size() - start)), base);
         Pointer pointer = Pointer.to(table, add(table.snapshot().encode(), pack, Kept.UNTIL_REPLACED), freshBytes)
                 .with(draft.deadlines());
         pack.endShare(tag, draft.revision(), start);
@@ -126,6 +128,17 @@ final class Share {
         });
         Table table = draft.table();
         return table.snapshot().remember(run.toRun(), horizon.outcomesExpiredBefore(table.version()));
+    }
+
+    private Snapshot withLeftovers(Snapshot snapshot) {
+        return leftoverBytes == 0
+                ? snapshot
+                : snapshot.withHistoryBytes(snapshot.historyBytes()
+                        .plusLeftovers(
+                                draft.revision(),
+                                leftoverBytes,
+                                horizon.history().expiredBefore(),
+                                horizon.relocation().expiredBefore()));
     }
 
     /** A commit of edits adds its share of the pack to the history. Its snapshot is about as long as the last. */

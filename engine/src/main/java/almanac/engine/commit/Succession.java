@@ -33,6 +33,11 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
     private static final int OMISSIONS_LEVEL = 7;
 
     Base baseWith(Base.Live content) {
+        Merged merged = work.replacement().merged();
+        if (merged != null && !content.file().differences().contains(merged.named())) {
+            // The file was stored whole after all.
+            draft.leaveBehind(merged.named().bytes());
+        }
         return next(content).with(deliveries()).with(standing());
     }
 

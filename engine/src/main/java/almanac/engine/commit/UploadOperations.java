@@ -150,7 +150,10 @@ final class UploadOperations {
     }
 
     Outcome close(Operation.CloseUpload close) {
-        return end(close.upload(), List.of(close.guard()), close::end);
+        return end(close.upload(), List.of(close.guard()), () -> {
+            draft.leaveBehind(close.unusedBytes());
+            return close.end();
+        });
     }
 
     /** One swap binds the key and makes the upload resumable, so a retry either finds it in review or begins anew. */

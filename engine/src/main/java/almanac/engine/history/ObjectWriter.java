@@ -29,6 +29,7 @@ public final class ObjectWriter {
     private @Nullable Deed unsavedDeed;
     private long sequence;
     private boolean freesRoom;
+    private long runBytes;
 
     /** Writers that share an owner have different epochs. */
     public ObjectWriter(Node node, long owner, int epoch) {
@@ -99,7 +100,13 @@ public final class ObjectWriter {
     private FileRef save(Address.Stored address, FileRef inline) {
         introduce(address.kind());
         put(address.kind(), ObjectNames.of(address), inline.inlineBytes());
+        runBytes += address.kind() == Address.Kind.RUN ? inline.length() : 0;
         return inline.at(address);
+    }
+
+    /** Of the runs that it has saved. */
+    public long runBytes() {
+        return runBytes;
     }
 
     /** Saves what must be in the store before the first object of that kind. */

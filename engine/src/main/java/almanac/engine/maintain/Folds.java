@@ -238,7 +238,7 @@ public final class Folds {
         FileLayer file = table.base().file();
         if (!DifferenceRoom.of(file, node.sizes()).isFoldDue()
                 || Fold.isRaced(node.catalog(), name)
-                || !Fold.hasRoom(node.catalog(), table)
+                || !workshop.mayRewrite(node.catalog(), name, table)
                 || !node.store().hasRoomForUploads()) {
             return false;
         }

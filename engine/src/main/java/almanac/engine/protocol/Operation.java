@@ -16,6 +16,7 @@ import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Kept;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
@@ -131,9 +132,22 @@ public sealed interface Operation {
     record HoldUpload(Upload upload, PointerStore.Condition guard, FileRef summary, Outcome.Ended reply)
             implements Operation {}
 
-    /** Ends an upload without committing it. */
+    /**
+     * Ends an upload without committing it.
+     *
+     * @param unusedBytes of the runs that it has saved, beside its report. Always 0 before level 7
+     */
     @JsonTypeName("close-upload")
-    record CloseUpload(Upload upload, PointerStore.Condition guard, Outcome.Ended end) implements Operation {}
+    record CloseUpload(
+            Upload upload,
+            PointerStore.Condition guard,
+            Outcome.Ended end,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long unusedBytes)
+            implements Operation {
+        public CloseUpload(Upload upload, PointerStore.Condition guard, Outcome.Ended end) {
+            this(upload, guard, end, 0);
+        }
+    }
 
     /**
      * Substitutes a merged run for its inputs, if they are all still there.

@@ -164,6 +164,10 @@ public sealed interface Outcome {
                     mergedReport);
         }
 
+        public long reportBytes() {
+            return Run.bytes(report) + Run.bytes(mergedReport);
+        }
+
         /** As a reply needs it. */
         public Ended withoutReport() {
             return new Ended(upload, state, base, result, problem, digest, null, List.of(), null, read, List.of());

@@ -10,6 +10,7 @@ import almanac.engine.core.Limit;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.task.Tasks;
+import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +36,7 @@ public final class Quotas {
 
     private static final int MAX_NAMES = 10_000;
 
-    /** Dropped tables that can be restored count only beyond so many quotas. */
+    /** Dropped tables that can be restored count only beyond so many quotas, and so much may be {@link Leftovers}. */
     private static final int FREE_QUOTAS = 3;
 
     /** A dropped table's name keeps its version for good. A tenant may have this many more of those than it may have tables. */
@@ -46,8 +47,14 @@ public final class Quotas {
      * @param earlierFiles the bytes of each name's earlier files, if it has any
      * @param historyBytes those of edits, and of earlier files as far as they count
      * @param bytes all that counts
+     * @param leftoverBytes of {@link Leftovers}, which have a bound of their own
      */
-    public record Usage(Map<String, Long> tables, Map<String, Long> earlierFiles, long historyBytes, long bytes) {}
+    public record Usage(
+            Map<String, Long> tables,
+            Map<String, Long> earlierFiles,
+            long historyBytes,
+            long bytes,
+            long leftoverBytes) {}
 
     /** @param generation of the tenant's record, which tells it from an earlier one of its name */
     private record Measured(long generation, long atMillis, int tables, CompletableFuture<Usage> usage) {
@@ -100,6 +107,34 @@ public final class Quotas {
             throw noRoom(table);
         }
         return room;
+    }
+
+    /**
+     * Throws if the tenant's {@link Leftovers} have reached their bound.
+     *
+     * @param isWholeFile whether it is for a whole file that is to be saved. Those go on to twice the bound, so that no merge or dry run stops a nightly file
+     */
+    public void requireFewLeftovers(TableName table, boolean isWholeFile) {
+        long bytes = usage(table.tenant()).leftoverBytes();
+        int times = isWholeFile ? 2 * FREE_QUOTAS : FREE_QUOTAS;
+        if (exceeds(times, table, bytes)) {
+            throw past(
+                    table.tenant(),
+                    Limit.STORAGE_BYTES,
+                    "Its recent merges, dry runs and other uploads have left " + bytes
+                            + " bytes in the store, which is over " + times
+                            + " times that. Wait for the history to pass them, purge their tables");
+        }
+    }
+
+    /** Whether the tenant's {@link Leftovers} have room for that file of a table. If not, it must not be written anew. */
+    public boolean mayRewrite(TableName table, FileLayer file) {
+        return !exceeds(FREE_QUOTAS, table, usage(table.tenant()).leftoverBytes() + Leftovers.bytesOf(file.files()));
+    }
+
+    private boolean exceeds(int quotas, TableName table, long leftoverBytes) {
+        // A tiny quota would be used up by what each upload has beside its rows.
+        return beyond(quotas, Math.max(storageBytes(table), node.sizes().smallUploadBytes()), leftoverBytes) > 0;
     }
 
     public long storageBytes(TableName table) {
@@ -228,6 +263,7 @@ public final class Quotas {
         Map<String, Long> bytes = new HashMap<>();
         Map<String, Long> earlierFiles = new HashMap<>();
         long[] editBytes = {0};
+        long[] leftoverBytes = {0};
         Horizon horizon = Horizon.of(node.catalog());
         long expiredBefore = horizon.history().expiredBefore();
         Tasks.forEach(node.scheduler(), tables.size(), READS_AT_ONCE, index -> {
@@ -240,6 +276,7 @@ public final class Quotas {
                 // A fold or a purge writes the padding without asking, so it counts ahead.
                 bytes.replace(pointer.name(), table.bytes() + table.paddingBytes());
                 editBytes[0] += table.snapshot().historyBytes().kept(expiredBefore);
+                leftoverBytes[0] += Leftovers.of(table, expiredBefore);
                 long fileBytes = table.base()
                         .earlier(expiredBefore, horizon.undo().expiredBefore())
                         .fileBytes();
@@ -249,7 +286,7 @@ public final class Quotas {
             });
         });
         long historyBytes = editBytes[0] + countedOfFiles(tenant, sum(earlierFiles));
-        return new Usage(bytes, earlierFiles, historyBytes, historyBytes + sum(bytes));
+        return new Usage(bytes, earlierFiles, historyBytes, historyBytes + sum(bytes), leftoverBytes[0]);
     }
 
     /** Earlier files, those of dropped tables too, are free up to what nightly files that fill the quota would leave. */

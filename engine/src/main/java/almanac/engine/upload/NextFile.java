@@ -173,7 +173,7 @@ final class NextFile {
             return built;
         }
         if ((previous.hasRowFiles() && Fold.isRaced(node.catalog(), upload.table()))
-                || (!previous.files().isEmpty() && !Fold.hasRoom(node.catalog(), table))) {
+                || (!previous.files().isEmpty() && !workshop.mayRewrite(node.catalog(), upload.table(), table))) {
             checkRoom(previous.bytes() + run.bytes());
             return built;
         }

@@ -40,7 +40,7 @@ final class Openings {
         try {
             if (draft.savesParts()) {
                 keyed.checkUnlessRetried(draft.table(), draft.request(), () -> {
-                    log.checkRoom(draft.table());
+                    log.checkRoom(draft);
                     begin(draft);
                 });
             }

@@ -208,7 +208,7 @@ public final class PartUploads {
         Versioned<Upload> record = openRecord(table, id);
         Upload upload = record.get();
         Table current = checkedTable(record);
-        log.checkRoom(table);
+        log.checkRoom(upload);
         ObjectWriter objects = ObjectWriter.atRandom(node, id).of(table);
         Arrivals arrivals = log.arrivals(record);
         arrivals.noteSaved(node, id);
@@ -293,7 +293,7 @@ public final class PartUploads {
         // Before the attempt, whose refusal would end the upload.
         Table table = checkedTable(record);
         Contents.Digest file = new LastFiles(node).prove(upload, table, digest, encoding);
-        log.checkRoom(upload.table());
+        log.checkRoom(upload);
         Outcome outcome =
                 log.run(new Versioned<>(Upload.FAMILY, record.name(), record.generation(), upload), workflow -> {
                     try {

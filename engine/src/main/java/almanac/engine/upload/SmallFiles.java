@@ -65,7 +65,7 @@ final class SmallFiles {
     }
 
     private @Nullable SmallFile build(Upload draft, Intake intake) {
-        long roomBytes = Math.min(log.checkRoom(draft.table()), node.sizes().inlineBytes());
+        long roomBytes = Math.min(log.checkRoom(draft), node.sizes().inlineBytes());
         List<String> header = intake.header(draft);
         Table table = node.table(draft.table());
         Schema schema = draft.columns().schemaFor(table, header);

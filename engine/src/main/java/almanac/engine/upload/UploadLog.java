@@ -282,11 +282,13 @@ public final class UploadLog {
     }
 
     /** Refuses a file before it is read, if the disks or the tenant's quotas have no room at all. Returns the bytes left. */
-    long checkRoom(TableName table) {
+    long checkRoom(Upload upload) {
+        TableName table = upload.table();
         if (!node.store().hasRoomForUploads()) {
             throw ErrorCode.STORAGE_FULL.because("The disks are too full for uploads. Edits and lookups go on.");
         }
         quotas.admitTable(table);
+        quotas.requireFewLeftovers(table, upload.plan().commits() && !(upload.plan() instanceof UploadPlan.Merge));
         return quotas.roomFor(table);
     }
 

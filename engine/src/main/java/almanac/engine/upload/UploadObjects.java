@@ -5,8 +5,10 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.PointerStore;
+import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Upload;
 import almanac.engine.storage.Label;
+import almanac.engine.tenant.Leftovers;
 import almanac.format.snapshot.Table;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,11 @@ final class UploadObjects implements AutoCloseable {
             claim = opened;
             writer = new ObjectWriter(node, opened.id(), 0).labelled(new Label(upload.table(), opened.id()));
         }
+    }
+
+    /** Of the runs that stay in the store for the history's length if the upload ends so, apart from its report. */
+    long unusedBytes(Outcome.Ended end) {
+        return upload.level() < Leftovers.LEVEL ? 0 : Math.max(0, writer.runBytes() - end.reportBytes());
     }
 
     Stream<PointerStore.Condition> guards() {

@@ -498,7 +498,8 @@ final class UploadWorkflow {
     }
 
     private Outcome close(Outcome.Ended end) {
-        return workshop.writes().send(upload.table(), new Operation.CloseUpload(upload, guard, end));
+        return workshop.writes()
+                .send(upload.table(), new Operation.CloseUpload(upload, guard, end, objects.unusedBytes(end)));
     }
 
     /** This node and the copies may still have what the store has lost, so no read need have failed. */

@@ -121,13 +121,13 @@ public final class Uploads {
             if (digest.equals(NO_FILE)) {
                 // If not, its file is to get that refusal, and a lack of room must not keep the file away.
                 if (workflow.upload().checks().mayOpen(node.table(table), history)) {
-                    log.checkRoom(table);
+                    log.checkRoom(workflow.upload());
                 }
                 throw LastFiles.unknown();
             }
             workflow.setDigest(digest);
             workflow.upload().checks().checkOpening(node.table(table), history);
-            log.checkRoom(table);
+            log.checkRoom(workflow.upload());
             return workflow.commit(
                     new LastFiles(node).prove(workflow.upload(), workflow.checkedTable(), digest, encoding));
         });
@@ -327,7 +327,7 @@ public final class Uploads {
     private Outcome receiveAndCommit(UploadWorkflow workflow, Intake intake, Runnable releaseBody) {
         Upload upload = workflow.upload();
         upload.checks().checkOpening(node.table(upload.table()), history);
-        log.checkRoom(upload.table());
+        log.checkRoom(upload);
         List<String> header = intake.header(upload);
         Table table = workflow.checkedTable();
         Schema schema = upload.columns().schemaFor(table, header);

@@ -20,19 +20,21 @@ import almanac.engine.history.History;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
+import almanac.engine.storage.ObjectNames;
 import almanac.engine.tenant.Crowding;
 import almanac.engine.tenant.Quotas;
 import almanac.engine.tenant.Room;
 import almanac.format.cells.ColumnChange;
 import almanac.format.cells.Rename;
 import almanac.format.snapshot.Table;
-import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -263,20 +265,81 @@ class HardQuotasTest {
     }
 
     @Test
-    @KnownBug("room-outside-quotas")
-    void trailOfMergesCountsUntilTheNextFile() {
-        Scene.small(scene -> {
-            scene.replace("", Scene.file(200, "1"));
-            scene.send(scene.upload(TABLE, "mode=merge", Scene.file(200, "2")));
-            assertThat(usage(scene).historyBytes()).isGreaterThan(200);
+    void recordOfMergesIsBoundedThoughItOutlastsTheHistory() {
+        Scene.large(scene -> {
+            scene.auditor.stop();
+            scene.replace("", Scene.file(40, "0"));
+            limit(scene, Limit.STORAGE_BYTES, 2 * usage(scene).bytes());
+            IntConsumer removeAbsentKeys = round -> scene.send(scene.upload(
+                    TABLE,
+                    "mode=merge&delete_column=gone",
+                    Stream.concat(
+                                    Stream.of("id,a,gone"),
+                                    IntStream.range(0, 5).mapToObj(row -> "absent" + round + "-" + row + ",,true"))
+                            .toArray(String[]::new)));
 
-            scene.replace("", Scene.file(200, "3"));
-            assertThat(usage(scene).historyBytes()).isZero();
+            assertRefused(
+                    ErrorCode.STORAGE_FULL,
+                    () -> IntStream.range(0, 100).forEach(round -> {
+                        removeAbsentKeys.accept(round);
+                        scene.outside.sleep(2 * Scene.SHORT_HISTORY_MILLIS);
+                    }));
+            assertThat(usage(scene).bytes())
+                    .isLessThan(scene.call(engine -> engine.quotas().storageBytes(TABLE)));
+            scene.outside.sleep(4 * Scene.SHORT_HISTORY_MILLIS);
+            assertRefused(ErrorCode.STORAGE_FULL, () -> removeAbsentKeys.accept(100));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mergesThatHaveLeftTooMuchStopNoNightlyFileAndGoOnAfterAPurgeOrTheHistory(boolean purges) {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            IntStream.range(0, 2).forEach(name -> scene.send(scene.upload(named(name), "", Scene.file(40, "0"))));
+            limit(scene, Limit.STORAGE_BYTES, usage(scene).bytes() * 11 / 10);
+            IntConsumer merge =
+                    round -> scene.send(scene.upload(named(0), "mode=merge", Scene.file(40, "" + round % 10)));
+
+            assertRefused(ErrorCode.STORAGE_FULL, () -> IntStream.range(1, 20).forEach(merge));
+            scene.send(scene.upload(named(1), "", Scene.file(40, "1")));
+            scene.send(scene.edit(named(0), Edit.Op.DELETE, "k0"));
+
+            if (purges) {
+                purge(scene, named(0));
+            } else {
+                scene.passHours(36);
+            }
+            merge.accept(0);
         });
     }
 
     @Test
-    @KnownBug("room-outside-quotas")
+    void runsOfDryRunsOfMergesAreBounded() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", Scene.file(40, "0"));
+            limit(scene, Limit.STORAGE_BYTES, 4 * usage(scene).bytes());
+
+            assertRefused(
+                    ErrorCode.STORAGE_FULL,
+                    () -> IntStream.range(0, 30)
+                            .forEach(_ ->
+                                    scene.send(scene.upload(TABLE, "mode=merge&dry_run=true", Scene.file(40, "1")))));
+        });
+    }
+
+    @Test
+    void level6StoresNoCountOfLeftovers() {
+        Scene.atLevel(6, scene -> {
+            scene.replace("", Scene.file(200, "1"));
+            scene.send(scene.upload(TABLE, "mode=merge", Scene.file(200, "2")));
+            scene.replace("", Scene.file(200, "3"));
+
+            assertThat(scene.snapshot().historyBytes().leftovers()).isEmpty();
+        });
+    }
+
+    @Test
     void filesThatMergesHaveWrittenAnewAreRefusedOrCounted() {
         Scene.largeForADay(scene -> {
             scene.replace("", Scene.file(40, "0"));
@@ -289,19 +352,21 @@ class HardQuotasTest {
                         10_000);
             }
 
+            // The rows as they were sent go in the cleaner's next round.
+            scene.outside.sleep(60_000);
+
             assertThat(storedBytes(scene, "base/")).isLessThan(usage(scene).bytes() + 4 * quota);
         });
     }
 
     @Test
-    @KnownBug("room-outside-quotas")
     void listsOfDryRunsAreRefusedOrCounted() {
         Scene.largeForADay(scene -> {
             scene.replace("", Scene.file(40, "0"));
             scene.replace("", Scene.file(40, "1"));
             long quota = 2 * usage(scene).bytes();
             limit(scene, Limit.STORAGE_BYTES, quota);
-            long before = storedBytes(scene, "run/");
+            long before = bytesOfUploadsRuns(scene);
 
             for (int run = 1; run < 20; run++) {
                 scene.outside.awaitDone(
@@ -310,9 +375,18 @@ class HardQuotasTest {
             }
             scene.outside.sleep(60_000);
 
-            assertThat(storedBytes(scene, "run/") - before)
+            assertThat(bytesOfUploadsRuns(scene) - before)
                     .isLessThan(usage(scene).bytes() + 4 * quota);
         });
+    }
+
+    /** A claim is numbered by its revision. Claims own the runs of outcomes, to which even a refused request adds. */
+    private static long bytesOfUploadsRuns(Scene scene) {
+        long revision = scene.front.engine.node().catalog().revision();
+        return scene.cluster.objects.names("run/").stream()
+                .filter(name -> ObjectNames.owner(name) > revision)
+                .mapToLong(name -> scene.cluster.objects.saved(name).length)
+                .sum();
     }
 
     private static long storedBytes(Scene scene, String prefix) {

@@ -5,9 +5,14 @@ import almanac.format.bytes.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What a table's edits have added to the history, in a few spans of revisions, oldest first. A span expires whole. */
-public record HistoryBytes(List<Span> spans) {
-    public static final HistoryBytes NONE = new HistoryBytes(List.of());
+/**
+ * What a table has added to the history, in a few spans of revisions, oldest first. A span expires whole.
+ *
+ * @param spans of its edits
+ * @param leftovers of what its uploads have left behind. Always empty before level 7
+ */
+public record HistoryBytes(List<Span> spans, List<Span> leftovers) {
+    public static final HistoryBytes NONE = new HistoryBytes(List.of(), List.of());
 
     public record Span(long firstRevision, long lastRevision, long bytes) {}
 
@@ -16,23 +21,48 @@ public record HistoryBytes(List<Span> spans) {
      * @param closedBefore a span that began before this revision takes no more
      */
     public HistoryBytes plus(long revision, long bytes, long expiredBefore, long closedBefore) {
+        return new HistoryBytes(
+                plus(spans, revision, bytes, expiredBefore, closedBefore),
+                keptLeftovers(expiredBefore) > 0 ? leftovers : List.of());
+    }
+
+    /** As {@link #plus}. */
+    public HistoryBytes plusLeftovers(long revision, long bytes, long expiredBefore, long closedBefore) {
+        return new HistoryBytes(spans, plus(leftovers, revision, bytes, expiredBefore, closedBefore));
+    }
+
+    private static List<Span> plus(List<Span> spans, long revision, long bytes, long expiredBefore, long closedBefore) {
         List<Span> next = new ArrayList<>(spans);
         next.removeIf(span -> span.lastRevision() < expiredBefore);
         Span open = next.isEmpty() || next.getLast().firstRevision() < closedBefore
                 ? new Span(revision, revision, 0)
                 : next.removeLast();
         next.add(new Span(open.firstRevision(), Math.max(revision, open.lastRevision()), open.bytes() + bytes));
-        return new HistoryBytes(next);
+        return next;
     }
 
+    /** Of the edits. */
     public long kept(long expiredBefore) {
+        return kept(spans, expiredBefore);
+    }
+
+    public long keptLeftovers(long expiredBefore) {
+        return kept(leftovers, expiredBefore);
+    }
+
+    private static long kept(List<Span> spans, long expiredBefore) {
         return spans.stream()
                 .filter(span -> span.lastRevision() >= expiredBefore)
                 .mapToLong(Span::bytes)
                 .sum();
     }
 
+    /** Without the leftovers, which are a field of the {@link Snapshot}. */
     void encode(Encoder out) {
+        encodeSpans(spans, out);
+    }
+
+    static void encodeSpans(List<Span> spans, Encoder out) {
         out.list(
                 spans,
                 (span, to) -> to.number(span.firstRevision())
@@ -40,7 +70,7 @@ public record HistoryBytes(List<Span> spans) {
                         .number(span.bytes()));
     }
 
-    static HistoryBytes decode(Decoder in) {
-        return new HistoryBytes(in.list(from -> new Span(from.number(), from.number(), from.number())));
+    static List<Span> decodeSpans(Decoder in) {
+        return in.list(from -> new Span(from.number(), from.number(), from.number()));
     }
 }

@@ -34,8 +34,10 @@ public record Snapshot(
         HistoryBytes historyBytes) {
     private static final int FORMAT_VERSION = 4;
 
+    private static final int LEFTOVERS_TAG = 1;
+
     /** Of its {@link Tagged} fields. */
-    private static final int LAST_TAG = 0;
+    private static final int LAST_TAG = LEFTOVERS_TAG;
 
     private static final int LINK_STRIDE_BITS = 5;
     private static final int TOP_LINK_LEVEL = 4;
@@ -183,7 +185,9 @@ public record Snapshot(
 
     public FileRef encode() {
         Encoder out = new Encoder(512).number(FORMAT_VERSION).number(version).number(seed);
-        new Tagged().encode(out);
+        new Tagged()
+                .with(LEFTOVERS_TAG, historyBytes.leftovers(), List.of(), HistoryBytes::encodeSpans)
+                .encode(out);
         base.encode(out);
         out.list(edits, Run::encode)
                 .list(outcomes, Run::encode)
@@ -201,16 +205,16 @@ public record Snapshot(
     /** What a snapshot's file begins with, which is all that its rows depend on. */
     public record Start(long version, long seed, FileRef base, List<Run> edits) {
         public static Start decode(byte[] file) {
-            return decode(new Decoder(file), formatOf(file));
+            return Head.decode(new Decoder(file), formatOf(file)).start;
         }
+    }
 
-        private static Start decode(Decoder in, int format) {
+    private record Head(Start start, Tagged tagged) {
+        static Head decode(Decoder in, int format) {
             long version = in.expectFormat(format, "a snapshot").number();
             long seed = in.number();
-            if (format > 3) {
-                Tagged.decode(in, LAST_TAG, "a snapshot");
-            }
-            return new Start(version, seed, FileRef.decode(in), in.list(Run::decode));
+            Tagged tagged = format > 3 ? Tagged.decode(in, LAST_TAG, "a snapshot") : new Tagged();
+            return new Head(new Start(version, seed, FileRef.decode(in), in.list(Run::decode)), tagged);
         }
     }
 
@@ -221,7 +225,8 @@ public record Snapshot(
     public static Snapshot decode(byte[] file) {
         int format = formatOf(file);
         Decoder in = new Decoder(file);
-        Start start = Start.decode(in, format);
+        Head head = Head.decode(in, format);
+        Start start = head.start;
         List<Run> outcomes = in.list(Run::decode);
         long purgedThrough = in.number();
         return new Snapshot(
@@ -234,7 +239,9 @@ public record Snapshot(
                 format > 2 ? in.number() : purgedThrough,
                 Commit.decode(in, format),
                 in.list(from -> new Link(from.number(), FileRef.decode(from), from.number())),
-                format == 1 ? HistoryBytes.NONE : HistoryBytes.decode(in));
+                new HistoryBytes(
+                        format == 1 ? List.of() : HistoryBytes.decodeSpans(in),
+                        head.tagged.get(LEFTOVERS_TAG, List.of(), HistoryBytes::decodeSpans)));
     }
 
     /** Links go to the previous version and to the last multiple of each power of 32, so any version is few reads away. */
