@@ -24,7 +24,7 @@ A merge is built again if another merge or a repeat changes that answer before i
 
 A merge that lacks a column, as all do while one is removed, looks its keys up in the stamps.
 
-The cell stands for the later merge's hours, and so can stand longer than its own merge would have, also if that one's hours were over. A replace that keeps it counts it in `kept_merged_rows`.
+The cell stands for the later merge's hours, and so can stand longer than its own merge would have, also if that one's hours were over. That is [a bug of its own](carried-cell-outlasts-its-merge.md). A replace that keeps it counts it in `kept_merged_rows`.
 To test the earlier merge's hours instead would lose its cell to a replace that was open across both. A time for each column would be exact, but a replace could then both keep and overwrite one row, which its reply and its list can't say.
 
 ## Test

@@ -1,6 +1,6 @@
 # A merge emptied cells that it never had, to fit its row into 1 MiB
 
-Names: java4-2
+Names: java4-2, try-merges-3
 State: fixed
 
 ## Who found it
@@ -17,12 +17,14 @@ A merge with a 600 KB row was open while two columns were added and a file fille
 
 ## Fix
 
-Only the cells of removed columns give way. If the row is still too large, the merge gets 409 `conflict`, which names the key.
+No cell gives way. If the row is too large, the merge gets 409 `conflict`, which names the key.
+
+The first fix still emptied the cells of removed columns. A second tester, also a model, showed that the undo of the removal then brought the column back without them.
 
 ## Cost
 
-Such a merge must be sent again, with all columns.
+Such a merge must be sent again, with all columns. If the cells are in a removed column, it must wait for the next file or purge, as an edit must.
 
 ## Test
 
-`MergeOmissionsTest.mergeEmptiesNoShownCellToFitItsRow`. The models have no rows of that size.
+`MergeOmissionsTest.mergeEmptiesNoCellToFitItsRow`. The models have no rows of that size.

@@ -20,6 +20,8 @@ A stamp has no deadline of its own. It lapses by the table's hours, and a change
 A drop notes what has lapsed. A restore from before a drop also ends the merges whose hours in the dropped table have run out since.
 Those that still stand then follow the table's present hours, as after any change of the setting. A deadline in each stamp would have undone the rule that lowering the hours takes effect at once.
 
+The note then [ended merges of earlier tables too](drop-ends-restored-merges.md), so a restore now takes only the notes of the version's own table.
+
 ## Cost
 
 A restore that brings merges back reads one base for each file since its version. If the history has lost those, it goes by the drop's note alone.

@@ -352,7 +352,7 @@ public final class MergeBuilder {
         return DeleteMarks.deletes(in.text(), column, key);
     }
 
-    /** A row that was sent, as the table stores it. It keeps the other cells of the row {@code before}. Only those of removed columns give way to its size. */
+    /** A row that was sent, as the table stores it. It keeps the other cells of the row {@code before}. */
     private Value valueOf(Key key, byte[] cells, byte @Nullable [] before) {
         if (deletes(key, cells)) {
             return REMOVED;
@@ -366,14 +366,14 @@ public final class MergeBuilder {
         Row old = Row.decode(before, from.length);
         Row row = own.withCellsOf(old, cell -> from[cell] < 0);
         int room = Limits.ROW_BYTES - key.bytes().length;
-        if (row.bytes() > room) {
-            row = row.withCellsOf(null, columns.projection()::removes);
-        }
         if (row.bytes() > Math.max(room, own.bytes())) {
             throw ErrorCode.CONFLICT
-                    .because("With its cells in the columns that came while the merge was open, row "
+                    .because("With its cells in the columns that the merge lacks, row "
                             + Problem.quote(key.text()) + " would have more than " + Limits.ROW_BYTES
-                            + " bytes. Send the merge again, with all of the table's columns.")
+                            + " bytes. Send the merge again, with all of the table's columns."
+                            + (columns.projection().removesAny()
+                                    ? " Cells in removed columns count until the next file or purge."
+                                    : ""))
                     .with("version", table.version());
         }
         return new Value(Layer.Kind.CHANGED, row.encode());

@@ -2,7 +2,6 @@ package almanac.engine.commit;
 
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Level;
-import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.SteadyClock;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
@@ -14,7 +13,6 @@ import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.MetMerges;
 import almanac.engine.rebase.Prepared;
 import almanac.engine.rebase.Replacement;
-import almanac.engine.storage.Damage;
 import almanac.format.keyed.Run;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Base;
@@ -25,7 +23,6 @@ import almanac.format.snapshot.Standing;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Gives an upload's base its place in the table's {@link Lineage}. */
@@ -64,7 +61,9 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
             return was.merged(merged.stamps(), now.millis() + now.doubtMillis(), merged.opening());
         }
         if (upload.plan() instanceof UploadPlan.Restore) {
-            return was.restored(met.restored()).and(met.stamps()).lapsedThrough(lapsedInDroppedTable());
+            long lapsedMillis =
+                    new ReturningMerges(node, history, table).lapsedMillis(upload.restored(), met.restored());
+            return was.restored(met.restored(), lapsedMillis).and(met.stamps());
         }
         MergeTerms terms = upload.mergeTerms();
         if (met.givesUp()) {
@@ -72,25 +71,6 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
         }
         Standing next = was.and(met.stamps()).endedThrough(terms.lapsedMillis());
         return next.runs().isEmpty() || next.meetsFiles() || keepsOrder(next) ? next : next.with(List.of());
-    }
-
-    /** The merges that come back from a dropped table have run on its hours, whatever those of the table that took its name are. */
-    private long lapsedInDroppedTable() {
-        Long restored = upload.restored();
-        if (restored == null
-                || !work.replacement().overlaid().merges().restored().meetsFiles()) {
-            return 0;
-        }
-        List<Table> later = Damage.unlessLost(() -> history.tenuresAfter(work.table(), restored));
-        for (Table end : Objects.requireNonNullElse(later, List.<Table>of()).reversed()) {
-            if (end.base().content() instanceof Base.Dropped dropped && dropped.settings().length > 0) {
-                Placement settings = Placement.FAMILY.decoder().apply(dropped.settings());
-                return end.standing()
-                        .lapsedAt(
-                                node.clock().read().millis(), settings.policy().effectiveMergeHours());
-            }
-        }
-        return 0;
     }
 
     /** Whether a merge that was opened before the last of these may yet be committed. */

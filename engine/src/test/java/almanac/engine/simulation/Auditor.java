@@ -473,7 +473,7 @@ final class Auditor {
                         replaced.isUnrecorded =
                                 saved.lineage().trail().omissions().lackedAt(saved.version()) == null;
                         ledger.mergeHours.merged(saved.version(), ask.madeMillis, cluster.world.nowMillis());
-                    } else if (ask.intent instanceof Intent.Restore restore && !ask.isUndo()) {
+                    } else if (ask.intent instanceof Intent.Restore restore) {
                         ledger.mergeHours.restored(
                                 restore.version(),
                                 !ledger.changesMayHaveExpired(restore.version()),

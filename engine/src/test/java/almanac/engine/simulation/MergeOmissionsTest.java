@@ -16,6 +16,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.cells.ColumnChange;
 import almanac.format.snapshot.Trail;
+import almanac.reference.KnownBug;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.util.List;
@@ -195,21 +196,19 @@ class MergeOmissionsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void mergeEmptiesNoShownCellToFitItsRow(boolean isLargeOneRemoved) {
+    void mergeEmptiesNoCellToFitItsRow(boolean isLargeOneRemoved) {
         play(RECORDED, scene -> {
             String large = "x".repeat(600_000);
             scene.replace("", "id,a", "k,old");
             long merge = openWith(scene, MERGE, "id,a", "k," + large);
             add(scene, "notes", "owner");
             scene.replace("", "id,a,notes,owner", "k,old," + large + ",ann");
+            UploadResult removal = isLargeOneRemoved ? remove(scene, "notes") : null;
+            assertConflict(() -> commit(scene, merge), "row 'k' would have more than");
             if (isLargeOneRemoved) {
-                remove(scene, "notes");
-                commit(scene, merge);
-            } else {
-                assertConflict(() -> commit(scene, merge), "row 'k' would have more than");
+                scene.undo(removal);
             }
-            assertThat(scene.rows().getFirst().replace(large, "large"))
-                    .isEqualTo(isLargeOneRemoved ? "k,large,ann" : "k,old,large,ann");
+            assertThat(scene.rows().getFirst().replace(large, "large")).isEqualTo("k,old,large,ann");
         });
     }
 
@@ -278,8 +277,7 @@ class MergeOmissionsTest {
     void mergesOfADroppedTableComeBackWithTheirOwnDeadlines(double hours, String price) {
         play(RECORDED, scene -> {
             scene.replace("", "id,price", "jug,12");
-            scene.call(engine -> engine.tables()
-                    .configure(TABLE, new Caller("", "hours"), null, null, EditPolicy.UNSET.withMergeHours(hours)));
+            setMergeHours(scene, hours);
             long version = scene.replace(MERGE, "id,price", "jug,9").version();
             scene.drop();
             scene.replace("", "id,price", "pan,1");
@@ -288,6 +286,89 @@ class MergeOmissionsTest {
             scene.replace("", "id,price", "jug,13");
             assertThat(scene.rows()).containsExactly("jug," + price);
         });
+    }
+
+    @Test
+    @KnownBug("carried-cell-outlasts-its-merge")
+    void endedMergeStandsForNoCarriedCell() {
+        play(RECORDED, scene -> {
+            scene.replace("", "id,stock,price", "jug,5,12");
+            scene.replace(MERGE, "id,stock,price", "jug,4,9");
+            setMergeHours(scene, 0);
+            setMergeHours(scene, 12);
+            UploadResult removal = remove(scene, "price");
+            scene.replace(MERGE, "id,stock", "jug,3");
+            scene.undo(removal);
+            scene.replace("", "id,stock,price", "jug,3,13");
+            assertThat(scene.rows()).containsExactly("jug,3,13");
+        });
+    }
+
+    @Test
+    @KnownBug("carried-cell-outlasts-its-merge")
+    void undoneMergeStandsForNoCarriedCell() {
+        play(RECORDED, scene -> {
+            scene.replace("", "id,price,stock", "jug,12,1");
+            long merge = openWith(scene, MERGE, "id,price,stock", "jug,12,999");
+            UploadResult removal = remove(scene, "price");
+            long sound = openWith(scene, MERGE, "id,stock", "jug,2");
+            scene.undo(removal);
+            UploadResult wrong = commit(scene, merge);
+            commit(scene, sound);
+            scene.undo(wrong);
+            scene.replace("", "id,price,stock", "jug,13,2");
+            assertThat(scene.rows()).containsExactly("jug,13,2");
+        });
+    }
+
+    /** The model judges these too. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hoursOfAnotherTableOfTheNameEndNoneOfThem(boolean areRaisedAgain) {
+        Scene.atLevel(RECORDED, scene -> {
+            scene.replace("", "id,price", "jug,12");
+            long version = scene.replace(MERGE, "id,price", "jug,9").version();
+            scene.drop();
+            scene.replace("", "id,price", "jug,12");
+            setMergeHours(scene, 0);
+            if (areRaisedAgain) {
+                setMergeHours(scene, 12);
+            }
+            scene.drop();
+            scene.replace("", "id,price", "jug,12");
+            scene.restore(version);
+            scene.replace("", "id,price", "jug,13");
+            assertThat(scene.rows()).containsExactly("jug,9");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondRestoreRevivesNoMergeThatItsOwnTableHasEnded(boolean isOfDroppedTable) {
+        play(RECORDED, scene -> {
+            scene.replace("", "id,price", "jug,12");
+            long dropped = scene.replace(MERGE, "id,price", "jug,9").version();
+            scene.drop();
+            long own = scene.replace(MERGE, "id,price", "jug,8").version();
+            if (isOfDroppedTable) {
+                scene.restore(dropped);
+            }
+            scene.patch("jug", "price=8");
+            setMergeHours(scene, 0);
+            setMergeHours(scene, 12);
+            scene.restore(dropped);
+            if (!isOfDroppedTable) {
+                scene.restore(own);
+            }
+            scene.replace("", "id,price", "jug,13");
+            assertThat(scene.rows()).containsExactly("jug,13");
+        });
+    }
+
+    private static void setMergeHours(Scene scene, double hours) {
+        Caller caller = new Caller("", hours + " hours at " + scene.ledger.nowMillis());
+        scene.call(
+                engine -> engine.tables().configure(TABLE, caller, null, null, EditPolicy.UNSET.withMergeHours(hours)));
     }
 
     private static void play(int level, Consumer<Scene> script) {

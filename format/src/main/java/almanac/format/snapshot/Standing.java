@@ -61,9 +61,9 @@ public record Standing(List<Run> runs, long lastMillis, long lapsedMillis, long 
         return new Standing(runs, lastMillis, lapsedMillis, Math.max(endedMillis, millis), lastOpening);
     }
 
-    /** With what stood at an earlier version. No time is taken back. */
-    public Standing restored(Standing earlier) {
-        return new Standing(earlier.runs, lastMillis, lapsedMillis, earlier.endedMillis, lastOpening);
+    /** With what stood at an earlier version, of which the merges up to {@code lapsed} have lapsed since. */
+    public Standing restored(Standing earlier, long lapsed) {
+        return new Standing(earlier.runs, lastMillis, lapsed, earlier.endedMillis, lastOpening);
     }
 
     public Standing and(List<Run> newer) {
