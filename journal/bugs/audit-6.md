@@ -34,3 +34,5 @@ An export is hashed, and takes a barrier and a swap before its end. An exported 
 ## Test
 
 The last seven histories of `rule-cases.json`, and `OldFilesTest`. Its `exportThatWasChangedIsNoAgreement` is expected to fail.
+
+A tester, which is a model, showed that `almanac upload` cuts a plain CSV file of over 32 MiB into such parts itself, so an unchanged export of that size is not recognised (try-stores-2).

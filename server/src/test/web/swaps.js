@@ -71,6 +71,19 @@ export function swaps() {
     await assertRefused();
   });
 
+  it("saves a cell though a feed merges another row before each try", { todo: "try-inputs-4" }, async () => {
+    await openTable(CONTACTS);
+    let merges = 0;
+    await page.route(EDITS, async (route) => {
+      await cluster.call("POST", `${table}/merge`, `id,phone,fax,city\n3,${++merges},933,Bern\n`);
+      await route.continue();
+    });
+    await typeIntoEmptyPhone();
+    await press("Enter");
+    await see(/Saved|The table keeps changing/);
+    assert.ok((await storedRows()).includes("2,222,,Rome"));
+  });
+
   it("saves no cell after a file has swapped the names", async () => {
     await openTable(CONTACTS);
     await typeIntoEmptyPhone();

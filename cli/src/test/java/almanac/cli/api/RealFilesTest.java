@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.reference.KnownBug;
 import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.io.InputStream;
@@ -248,6 +249,29 @@ class RealFilesTest extends ApiContract {
         String export = http.get(table + "/export").text();
         assertThat(export).contains("10.0.0.9/32,");
         assertThat(replace("as_edits=true&base=" + version, export).version()).isEqualTo(version);
+        String named = http.get(
+                        table + "/export?columns=" + export.lines().findFirst().orElseThrow())
+                .text();
+        assertThat(named).contains("10.0.0.9/32,");
+    }
+
+    @Test
+    @KnownBug("try-inputs-2")
+    void theLengthThatAnExportGaveAKeyIsNoClash() {
+        replace("match=cidr&range_end=b", NIGHTLY).ok();
+        http.put(table + "/rows/10.0.0.9", "{'b':'10.0.0.255'}").ok();
+
+        assertHas(replace("", http.get(table + "/export").text()).ok(), "{'clashes':0}");
+    }
+
+    @Test
+    @KnownBug("try-inputs-3")
+    void exportWithAQuotedFirstNameAndTheKeyTotalLoadsAgain() {
+        replace("report_lines=keep", "\"Region, state\",n\nTotal,3\n").ok();
+        http.put(table + "/rows/North", "{'n':'1'}").ok();
+        http.put(table + "/rows/South", "{'n':'2'}").ok();
+
+        replace("", http.get(table + "/export").text()).ok();
     }
 
     @Test

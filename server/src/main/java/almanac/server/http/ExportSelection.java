@@ -26,33 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ExportSelection(RowQuery query, @Nullable List<String> columns) {
     /** As {@link ExportFormat#format} takes them. */
-    record Slice(Schema schema, List<byte[]> keys, List<byte[]> cells) {
-        /** Writes each key that is a single address as a prefix. */
-        Slice withLengths() {
-            if (schema.match() != KeyKind.Match.CIDR) {
-                return this;
-            }
-            int key = Schema.indexOf(schema.cellNames(), schema.key().getFirst());
-            return new Slice(
-                    schema,
-                    keys,
-                    cells.stream().map(row -> withLength(row, key)).toList());
-        }
-
-        private static byte[] withLength(byte[] row, int key) {
-            Decoder stored = new Decoder(row);
-            for (int cell = 0; cell < key; cell++) {
-                var _ = stored.bytes();
-            }
-            String written = new String(stored.bytes(), UTF_8);
-            if (written.contains("/")) {
-                return row;
-            }
-            List<String> texts = new ArrayList<>(Cells.decode(row));
-            texts.set(key, IpPrefixes.withLength(written));
-            return Cells.encode(texts);
-        }
-    }
+    record Slice(Schema schema, List<byte[]> keys, List<byte[]> cells) {}
 
     static ExportSelection of(Fields options) {
         return new ExportSelection(queryOf(options), options.repeated("columns"));
@@ -78,10 +52,15 @@ record ExportSelection(RowQuery query, @Nullable List<String> columns) {
                         0);
     }
 
-    /** Any thread. */
-    Slice from(Schema table, List<byte[]> keys, List<byte[]> cells) {
+    /**
+     * Any thread.
+     *
+     * @param addsLengths whether each key that is a single address is written as a prefix
+     */
+    Slice from(Schema table, List<byte[]> keys, List<byte[]> cells, boolean addsLengths) {
+        List<byte[]> written = addsLengths ? withLengths(table, cells) : cells;
         if (isWhole()) {
-            return new Slice(table, keys, cells);
+            return new Slice(table, keys, written);
         }
         RowFilter filter = query.on(table);
         List<Integer> positions = columns == null ? null : positions(table, columns);
@@ -92,9 +71,9 @@ record ExportSelection(RowQuery query, @Nullable List<String> columns) {
             }
             if (positions == null) {
                 slice.keys.add(keys.get(row));
-                slice.cells.add(cells.get(row));
+                slice.cells.add(written.get(row));
             } else {
-                byte[][] values = valuesOf(table, keys.get(row), cells.get(row));
+                byte[][] values = valuesOf(table, keys.get(row), written.get(row));
                 Encoder rest = new Encoder(32);
                 positions.subList(1, positions.size()).forEach(position -> rest.bytes(values[position]));
                 slice.keys.add(values[positions.getFirst()]);
@@ -102,6 +81,28 @@ record ExportSelection(RowQuery query, @Nullable List<String> columns) {
             }
         }
         return slice;
+    }
+
+    private static List<byte[]> withLengths(Schema table, List<byte[]> cells) {
+        if (table.match() != KeyKind.Match.CIDR) {
+            return cells;
+        }
+        int key = Schema.indexOf(table.cellNames(), table.key().getFirst());
+        return cells.stream().map(row -> withLength(row, key)).toList();
+    }
+
+    private static byte[] withLength(byte[] row, int key) {
+        Decoder stored = new Decoder(row);
+        for (int cell = 0; cell < key; cell++) {
+            var _ = stored.bytes();
+        }
+        String written = new String(stored.bytes(), UTF_8);
+        if (written.contains("/")) {
+            return row;
+        }
+        List<String> texts = new ArrayList<>(Cells.decode(row));
+        texts.set(key, IpPrefixes.withLength(written));
+        return Cells.encode(texts);
     }
 
     private static byte[][] valuesOf(Schema table, byte[] key, byte[] cells) {

@@ -91,10 +91,7 @@ final class ExportStream implements Reads.Output, AutoCloseable {
 
     @Override
     public byte[] format(Schema schema, List<byte[]> keys, List<byte[]> cells) {
-        ExportSelection.Slice slice = selection.from(schema, keys, cells);
-        if (addsLengths) {
-            slice = slice.withLengths();
-        }
+        ExportSelection.Slice slice = selection.from(schema, keys, cells, addsLengths);
         rows.addAndGet(slice.keys().size());
         return format.format(slice.schema(), slice.keys(), slice.cells());
     }
