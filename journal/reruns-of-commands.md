@@ -44,3 +44,17 @@ So the fingerprint of rows and the lending of bases are gone. Each record has th
 `RerunMatrixTest` crosses seven ways to upload with four points of stopping, three kinds of bytes and five things that a colleague does in between. Its model demands one exit code and one table for each of the 420 cases.
 
 It costs each upload one more request, for the version. Reordered output may commit twice, and a cut `--from` loses its base.
+
+## What is known, and what is refused
+
+A tester of that change, which is a model, showed [seven more bugs](bugs/try-reruns-1.md). Six were of the command, and in each it had put a guess in the place of a fact. Three rules end them.
+
+| Rule | The guesses that it ends |
+|---|---|
+| A record ends only once a later run is known to have committed, or its own run can never commit | That other bytes at the path end it ([3](bugs/try-reruns-3.md)), and that age does ([4](bugs/try-reruns-4.md)). In turn, a later commit does end a bare pipe's hold on its job ([6](bugs/try-reruns-6.md)) |
+| A commit is the command's own only if the cluster names its upload under the command's key | That one commit of the history must be its own ([1](bugs/try-reruns-1.md)) |
+| What can't be told is refused | That an open merge is no write ([2](bugs/try-reruns-2.md)), that a forgotten key wrote nothing (4), and that a record which another run has ended was not followed ([5](bugs/try-reruns-5.md)) |
+
+The second rule needed one fact from the cluster. It told only that a key had an outcome, so `idempotency_key_reused` now names the upload. A version would not do, since a file of edits that changes nothing has the version of somebody else's commit.
+
+To find an upload in parts that way too would have been shorter. But a cluster of 0.4.0 names none, and every CSV job would have stopped there after a lost reply. So the command still opens it under its key.

@@ -17,7 +17,7 @@ A later run took an unsettled key only if its bytes were the same.
 
 ## Fix
 
-At first the same rows in any order made a retry, which a column with the time, compression or [an inch mark](feed4-2.md) defeated. Now a run with other bytes exits with 8 if it merges or overwrites, the earlier run may have committed, and others have written since. See [the decision](../reruns-of-commands.md#only-the-same-bytes-are-a-retry).
+At first the same rows in any order made a retry, which a column with the time, compression or [an inch mark](feed4-2.md) defeated. Now a `--from` with other bytes exits with 8 if it merges or overwrites, the earlier run may have committed, and others have written since. See [the decision](../reruns-of-commands.md#only-the-same-bytes-are-a-retry).
 
 ## Cost
 

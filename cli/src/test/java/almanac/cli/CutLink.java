@@ -20,7 +20,9 @@ final class CutLink implements AutoCloseable {
     enum Point {
         BEFORE_REQUEST,
         MID_REQUEST,
-        BEFORE_REPLY
+        BEFORE_REPLY,
+        /** As the last, for a request that gets 400 or 422. */
+        BEFORE_REFUSAL
     }
 
     private static final Pattern HEAD_OF_BODY =
@@ -89,11 +91,12 @@ final class CutLink implements AutoCloseable {
                 } else {
                     isChosen |= begins;
                 }
-                losesReply.set(isChosen && point == Point.BEFORE_REPLY);
+                boolean arrives = point == Point.BEFORE_REPLY || point == Point.BEFORE_REFUSAL;
+                losesReply.set(isChosen && arrives);
                 boolean awaitsBody = point == Point.MID_REQUEST
                         && begins
                         && HEAD_OF_BODY.matcher(text).matches();
-                if (isChosen && point != Point.BEFORE_REPLY && !awaitsBody) {
+                if (isChosen && !arrives && !awaitsBody) {
                     isCut = true;
                     server.getOutputStream().write(buffer, 0, point == Point.MID_REQUEST ? length / 2 : 0);
                     return;
@@ -105,13 +108,16 @@ final class CutLink implements AutoCloseable {
         }
     }
 
-    /** Only a success is lost. After a 429 the client tries again by itself. */
+    /** Only an outcome is lost. After a 429 the client tries again by itself. */
     private void carryReplies(Socket server, Socket client, AtomicBoolean losesReply) {
         try (client;
                 server) {
             byte[] buffer = new byte[64 << 10];
+            Pattern lost = Pattern.compile(point == Point.BEFORE_REFUSAL ? "HTTP/1.1 (400|422)" : "HTTP/1.1 2");
             for (int length; (length = server.getInputStream().read(buffer)) > 0; ) {
-                if (losesReply.get() && new String(buffer, 0, length, ISO_8859_1).startsWith("HTTP/1.1 2")) {
+                if (losesReply.get()
+                        && lost.matcher(new String(buffer, 0, length, ISO_8859_1))
+                                .lookingAt()) {
                     isCut = true;
                     return;
                 }

@@ -11,6 +11,9 @@ import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Outcome;
 import almanac.client.Table;
+import almanac.client.Upload;
+import almanac.client.UploadOptions;
+import almanac.reference.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
@@ -19,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -192,6 +196,142 @@ class RerunTest {
         }
         assertThat(table.info().version()).isEqualTo(3);
         assertThat(table.get("k1", 3).row()).contains(Map.of("sku", "k1", "note", "a"));
+    }
+
+    @Test
+    void aRefusedFileAtTheSamePathDoesNotMakeTheRerunANewUpload() throws Exception {
+        Table table = cluster.client().table("acme/bad-download");
+        String command = "acme/bad-download bad-download --merge";
+        almanac.write("bad-download", "sku,note\nk1,a\n");
+        loseReply(command);
+        table.merge(Csv.of("sku,note\nk1,later\n"));
+        almanac.write("bad-download", "");
+        upload(command).expect(Exit.REFUSED);
+        almanac.write("bad-download", "sku,note\nk1,a\n");
+
+        assertThat(versionOf(command)).isEqualTo(1);
+        assertThat(table.info().version()).isEqualTo(2);
+    }
+
+    @Test
+    void aReorderedRerunDoesNotOvertakeAMergeThatIsStillOpen() throws Exception {
+        Table table = cluster.client().table("acme/still-open");
+        String command = loseReplyThenReorder(table);
+        Upload later = table.openMerge(UploadOptions.DEFAULT);
+        later.putPart(1, Csv.of("sku,note\nk1,later\n"));
+
+        assertThat(upload(command).expect(Exit.OUTCOME_UNKNOWN).err()).contains("--restart");
+        assertThat(table.get("k1", later.commit(1).version()).row()).contains(Map.of("sku", "k1", "note", "later"));
+    }
+
+    @Test
+    @KnownBug("rerun-overtakes-a-begun-merge")
+    void aReorderedRerunDoesNotOvertakeAMergeThatHasOnlyFixedItsBase() throws Exception {
+        Table table = cluster.client().table("acme/only-begun");
+        String command = loseReplyThenReorder(table);
+        UploadOptions begun = table.beginMerge(UploadOptions.DEFAULT);
+
+        upload(command);
+        assertThat(table.merge(Csv.of("sku,note\nk1,later\n"), begun).supersededRows())
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"age", "recovery"})
+    void aReorderedRerunErasesNoMergeThoughTheClusterMayHaveForgottenTheFirstRun(String cause) throws Exception {
+        Table table = cluster.client().table("acme", "forgotten-by-" + cause);
+        String command = loseReplyThenReorder(table);
+        if (cause.equals("age")) {
+            table.merge(Csv.of("sku,note\nk1,later\n"));
+            ageRecords();
+        } else {
+            // The versions of another line say nothing of what was written.
+            Files.writeString(stateFile(), Files.readString(stateFile()).replaceFirst("\"line\":\"", "$0other"));
+        }
+        long before = table.info().version();
+
+        assertThat(upload(command).expect(Exit.OUTCOME_UNKNOWN).err()).contains("--restart");
+        assertThat(versionOf(command + " --restart")).isEqualTo(before + 1);
+    }
+
+    @Test
+    void aPipeThatWasCutOffADayAgoStillOverwritesNoLaterEdit() throws Exception {
+        Table table = cluster.client().table("acme/cut-long-ago");
+        table.replace(Csv.of("sku,note\nk1,old\n"));
+        String command = "acme/cut-long-ago --from 'cat rerun-a.csv' --overwrite-edits";
+        cut(command, "PUT \\S+/parts/", CutLink.Point.BEFORE_REQUEST).expect(Exit.UNAVAILABLE);
+        table.patch("k1", Map.of("note", "later"));
+        ageRecords();
+
+        assertThat(upload(command).expect(Exit.OUTCOME_UNKNOWN).err()).contains("was cut off", "--restart");
+    }
+
+    @Test
+    void aColleaguesMergeIsNotTakenForTheCommitOfARunThatWasRefused() throws Exception {
+        Table table = cluster.client().table("acme/lost-refusal");
+        table.replace(Csv.of("sku,note\nk1,old\n"));
+        String command = "acme/lost-refusal --from 'cat lost-refusal' --format jsonl --overwrite-merges";
+        String row = "{\"sku\":\"k1\",\"note\":\"%s\"}\n";
+        almanac.write("lost-refusal", row.formatted("a") + row.formatted("b"));
+        cut(command, COMMIT, CutLink.Point.BEFORE_REFUSAL).expect(Exit.OUTCOME_UNKNOWN);
+        table.merge(Csv.of("sku,note\nk1,later\n"));
+        almanac.write("lost-refusal", row.formatted("a"));
+
+        assertThat(upload(command).expect(Exit.OUTCOME_UNKNOWN).err()).contains("--restart");
+        assertThat(table.info().version()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "own-pipe, - --overwrite-edits < <(cat own-pipe)",
+        "own-from, --from 'cat own-from'",
+        "own-daily, --from 'cat own-daily'"
+    })
+    void aJobThatLosesRepliesGoesOnWhileNobodyElseWrites(String name, String way) throws Exception {
+        String command = "acme/" + name + " --merge " + way;
+        for (int run = 1; run <= 4; run++) {
+            almanac.write(name, "sku,note\nk1," + run + "\n");
+            if (run <= 2) {
+                loseReply(command);
+                if (name.equals("own-daily")) {
+                    ageRecords();
+                }
+            } else {
+                assertThat(versionOf(command)).isEqualTo(run);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BEFORE_REQUEST, open, OUTCOME_UNKNOWN", "BEFORE_REPLY, shut, OK"})
+    void aJobsNewestValueIsNotDroppedThoughARunGaveUpAfterTheNextHadCommitted(
+            CutLink.Point point, String newest, Exit exit) throws Exception {
+        Table table = cluster.client().table("acme", "overlap-" + newest);
+        table.replace(Csv.of("sku,note\nk1,old\n"));
+        String command = table.name() + " --merge --from 'cat overlap'";
+        almanac.write("overlap", "sku,note\nk1,open\n");
+        AtomicBoolean isFirstTry = new AtomicBoolean(true);
+        Executable next = () -> {
+            almanac.write("overlap", "sku,note\nk1,closed\n");
+            assertThat(versionOf(command)).isEqualTo(2);
+        };
+        URI node = cluster.nodes().config().node("build-1").url();
+        try (CutLink dead = new CutLink(node, COMMIT, point);
+                CutLink slow = CutLink.holding(dead.url(), COMMIT, () -> {
+                    if (isFirstTry.getAndSet(false)) {
+                        assertDoesNotThrow(next);
+                    }
+                })) {
+            upload(command + " --token-file data/admin.token --url " + slow.url())
+                    .expect(Exit.OUTCOME_UNKNOWN);
+        }
+        almanac.write("overlap", "sku,note\nk1," + newest + "\n");
+
+        upload(command).expect(exit);
+        if (exit != Exit.OK) {
+            upload(command + " --restart").expect(Exit.OK);
+        }
+        assertThat(table.get("k1", table.info().version()).row()).contains(Map.of("sku", "k1", "note", newest));
     }
 
     @ParameterizedTest
@@ -478,16 +618,10 @@ class RerunTest {
     void anOutcomeThatTheClusterMayHaveForgottenStaysOpenUntilARestart() throws Exception {
         String command = "acme/forgotten rerun-a.csv";
         loseReply(command);
-        Path file;
-        try (Stream<Path> files = Files.list(state.resolve("almanac/uploads-2"))) {
-            file = files.filter(path -> !path.endsWith("lock") && !path.endsWith("running"))
-                    .findAny()
-                    .orElseThrow();
-        }
+        Path file = stateFile();
         String saved = Files.readString(file);
         String recovered = saved.replaceFirst("\"line\":\"", "$0other");
-        String old = saved.replaceFirst("(\"begunMillis\":)\\d+", "$1" + (System.currentTimeMillis() - 86_400_000));
-        for (String text : List.of(recovered, saved.substring(0, 20), old)) {
+        for (String text : List.of(recovered, saved.substring(0, 20), aDayOlder(saved))) {
             Files.writeString(file, text);
             assertThat(upload(command).expect(Exit.OUTCOME_UNKNOWN).err()).contains("--restart");
             assertThat(file).hasContent(text);
@@ -526,6 +660,35 @@ class RerunTest {
             assertDoesNotThrow(change);
         }
         return run.finish();
+    }
+
+    /** Returns the command, which has made the table. */
+    private String loseReplyThenReorder(Table table) throws Exception {
+        String file = table.name().toString().replace('/', '-');
+        String command = table.name() + " --merge --from 'cat " + file + "'";
+        almanac.write(file, "sku,note\nk1,a\nk2,b\n");
+        loseReply(command);
+        Installation.await("the commit has landed", () -> Outcome.of(table::info) instanceof Outcome.Committed);
+        almanac.write(file, "sku,note\nk2,b\nk1,a\n");
+        return command;
+    }
+
+    private Path stateFile() throws IOException {
+        try (Stream<Path> files = Files.list(state.resolve("almanac/uploads-2"))) {
+            return files.filter(path -> !path.endsWith("lock") && !path.endsWith("running"))
+                    .findAny()
+                    .orElseThrow();
+        }
+    }
+
+    private void ageRecords() throws IOException {
+        Files.writeString(stateFile(), aDayOlder(Files.readString(stateFile())));
+    }
+
+    private static String aDayOlder(String records) {
+        return Pattern.compile("(?<=\"begunMillis\":)\\d+")
+                .matcher(records)
+                .replaceAll(millis -> Long.toString(Long.parseLong(millis.group()) - 86_400_000));
     }
 
     private void loseReply(String arguments) throws Exception {

@@ -104,6 +104,11 @@ record KnownFile(String head, String digest, long bytes) {
      * @return false if the key has an outcome already
      */
     static boolean fixBase(Transport transport, String target, UploadOptions options) {
+        return offerNoFile(transport, target, options).isEmpty();
+    }
+
+    /** As {@link #fixBase}. Returns the refusal that says that the key has an outcome. */
+    static Optional<Problem> offerNoFile(Transport transport, String target, UploadOptions options) {
         Call call = options.applyTo(Call.write("POST", target)).option("same_as", NO_FILE);
         try {
             transport.json(call.header("Content-Type", "text/csv").lengthy(), "version");
@@ -112,8 +117,8 @@ record KnownFile(String head, String digest, long bytes) {
             if (!Set.of("file_unknown", "idempotency_key_reused").contains(refused.code())) {
                 throw refused;
             }
-            return !refused.code().equals("idempotency_key_reused");
+            return refused.code().equals("idempotency_key_reused") ? Optional.of(refused.problem()) : Optional.empty();
         }
-        return true;
+        return Optional.empty();
     }
 }

@@ -152,7 +152,12 @@ public final class Table {
      * {@code source_changed} unless that is still {@code previous}.
      */
     public Commit noteSync(String previous, String note) {
-        return commit(Call.write("PUT", path + "/sync-note").json(Map.of("previous", previous, "note", note)));
+        return noteSync(previous, note, WriteOptions.DEFAULT);
+    }
+
+    public Commit noteSync(String previous, String note, WriteOptions options) {
+        return commit(options.applyTo(
+                Call.write("PUT", path + "/sync-note").json(Map.of("previous", previous, "note", note))));
     }
 
     public Commit drop() {
@@ -269,8 +274,19 @@ public final class Table {
      * {@link UploadOptions#expectRows}.
      */
     public boolean hasOutcome(UploadOptions keyed) {
-        // The cluster is sure to tell of an outcome only to a request with other options.
-        return !KnownFile.fixBase(transport, path + "/replace", keyed.expectRows(1));
+        return reuseOf(keyed).isPresent();
+    }
+
+    /** As {@link #hasOutcome}, for the upload that has ended or was opened under that key. A cluster of release 0.4.0 names none. */
+    public Optional<Upload> uploadUnder(UploadOptions keyed) {
+        return reuseOf(keyed)
+                .flatMap(reuse -> reuse.detail("upload").stringValueOpt())
+                .map(this::upload);
+    }
+
+    /** The cluster is sure to tell of an outcome only to a request with other options. */
+    private Optional<Problem> reuseOf(UploadOptions keyed) {
+        return KnownFile.offerNoFile(transport, path + "/replace", keyed.expectRows(1));
     }
 
     /** A stream's writer may have died inside a cell, which would then replace a whole one. Compression hides that. */

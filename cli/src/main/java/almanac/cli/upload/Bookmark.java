@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives all runs of one command one idempotency key, until one of them has told its user the key's outcome. The key is saved
  * before it is sent. It is all that a later run needs, since the cluster keeps the base, the parts and the outcome under it.
- * Only a run with the same bytes takes an earlier run's key.
+ * Only a run with the same bytes takes an earlier run's key. Any other ends an earlier run's record only once it is known to be committed
+ * itself, or once that run can never commit.
  */
 final class Bookmark {
     enum Use {
@@ -29,6 +30,7 @@ final class Bookmark {
 
     private final UnsettledFile file;
     private final ClusterInfo cluster;
+    private final LaterWrites laterWrites;
     private final Use use;
     private final Output output;
     private final String build = Fingerprints.ofBuild();
@@ -44,6 +46,7 @@ final class Bookmark {
     Bookmark(
             UnsettledFile file,
             ClusterInfo cluster,
+            LaterWrites laterWrites,
             Unsettled.Command command,
             boolean isOfFolder,
             String newKey,
@@ -53,6 +56,7 @@ final class Bookmark {
             throws IOException {
         this.file = file;
         this.cluster = cluster;
+        this.laterWrites = laterWrites;
         this.use = use;
         this.output = output;
         long windowSeconds = cluster.idempotencyWindow().toSeconds();
@@ -67,6 +71,7 @@ final class Bookmark {
                 null,
                 version,
                 isOfFolder ? Boolean.FALSE : null,
+                null,
                 null);
     }
 
@@ -95,29 +100,41 @@ final class Bookmark {
                 : alikeIn(all).stream().filter(other -> other.content() != null).toList();
     }
 
-    /** Whether an earlier run had these bytes. */
-    boolean recognises(String content) {
-        return lookalikes.stream().anyMatch(other -> content.equals(other.content()));
+    /** Whether an earlier run had these bytes, and this one is to carry it on. */
+    boolean recognises(String content) throws IOException {
+        return runWith(content) != null;
+    }
+
+    private @Nullable Unsettled runWith(String content) throws IOException {
+        for (Unsettled run : lookalikes) {
+            if (content.equals(run.content())) {
+                if (!isSupersededByItsJob(run)) {
+                    return run;
+                }
+                forget(List.of(run));
+                lookalikes =
+                        lookalikes.stream().filter(other -> !other.equals(run)).toList();
+            }
+        }
+        return null;
+    }
+
+    /** A later run from its origin has committed, and would have ended its record if it had been told. */
+    private boolean isSupersededByItsJob(Unsettled run) {
+        return run.command().origin() != null
+                && lookalikes.stream()
+                        .skip(lookalikes.indexOf(run) + 1L)
+                        .anyMatch(
+                                later -> later.command().hasOriginOf(run.command()) && laterWrites.hasCommitOf(later));
     }
 
     /** Saves which bytes these are. Returns true if they are an earlier run's, whose key this one has from now on. */
     boolean identify(String content) throws IOException {
-        Unsettled earlier = lookalikes.stream()
-                .filter(other -> content.equals(other.content()))
-                .findAny()
-                .orElse(null);
-        List<Unsettled> rewritten = lookalikes.stream()
-                .filter(other ->
-                        other.command().stamp() != null && other.command().hasOriginOf(upload.command()))
-                .toList();
+        Unsettled earlier = runWith(content);
         lookalikes = List.of();
         if (earlier == null) {
             upload = upload.with(content);
-            save(uploads -> {
-                // Should their bytes come back, they are newer than these.
-                uploads.removeAll(rewritten);
-                enter(uploads);
-            });
+            save(this::enterAgain);
         } else {
             endUnwritten();
             mayBeNew = earlier.mayPrecede(upload.command(), file.read());
@@ -129,10 +146,10 @@ final class Bookmark {
     /** The earlier runs of this {@code --from} command, or of any bare pipe with these options, that have stopped without an outcome. */
     List<Unsettled> stoppedRuns() throws IOException {
         List<Unsettled> runs = new ArrayList<>();
-        for (Unsettled other : isFoundAgain() ? file.read() : List.<Unsettled>of()) {
+        for (Unsettled other : isSaved && use == Use.CARRY_ON ? file.read() : List.<Unsettled>of()) {
             if (isAlike(other)
                     && other.command().hasOriginOf(upload.command())
-                    && !other.mayBeForgottenBy(cluster)
+                    && !other.isLeftBehind()
                     && !UnsettledFile.isHeld(other.key())) {
                 runs.add(other);
             }
@@ -140,8 +157,8 @@ final class Bookmark {
         return runs;
     }
 
-    boolean restarts() {
-        return use == Use.RESTART;
+    ClusterInfo cluster() {
+        return cluster;
     }
 
     /** Ends the records of other runs, so that no later one takes their keys. */
@@ -160,7 +177,7 @@ final class Bookmark {
         tidy(uploads -> {
             List<Unsettled> untilOwn = uploads.subList(0, positionIn(uploads) + 1);
             untilOwn.removeIf(other -> isOwn(other) || upload.supersedes(other));
-            untilOwn.replaceAll(Unsettled::followed);
+            untilOwn.replaceAll(other -> other.after(upload));
         });
     }
 
@@ -171,7 +188,7 @@ final class Bookmark {
     /** For a run that ends without an outcome. Another with the same key may have had one meanwhile, and removed it. */
     void keep() throws IOException {
         if (knowsContent() && positionIn(file.read()) < 0) {
-            save(this::enter);
+            save(this::enterAgain);
         }
     }
 
@@ -313,16 +330,29 @@ final class Bookmark {
         }
     }
 
+    /** A run that began later may have committed meanwhile, and ended or marked this one's record. */
+    private void enterAgain(List<Unsettled> uploads) {
+        int own = positionIn(uploads);
+        if (own < 0) {
+            upload = upload.leftBehind();
+        } else if (Boolean.TRUE.equals(uploads.get(own).isFollowed())) {
+            upload = upload.followed();
+        }
+        enter(uploads);
+    }
+
     private boolean givesWay(Unsettled alike) {
         if (alike.content() != null) {
             return use == Use.RESTART
                     && (alike.command().isSurely(upload.command())
                             || alike.content().equals(upload.content()));
         }
-        // A file that was written anew can't be the one that was begun.
-        return alike.mayBeForgottenBy(cluster)
-                || (alike.command().hasOriginOf(upload.command())
-                        && (use == Use.RESTART || alike.command().stamp() != null));
+        boolean hasSameOrigin = alike.command().hasOriginOf(upload.command());
+        // A file that was written anew can't be the one that was begun. The next run of a pipe settles it, however old
+        // it is.
+        return alike.command().stamp() != null
+                ? hasSameOrigin || alike.mayBeForgottenBy(cluster)
+                : hasSameOrigin && use == Use.RESTART;
     }
 
     private int positionIn(List<Unsettled> uploads) {

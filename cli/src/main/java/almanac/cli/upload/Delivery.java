@@ -17,6 +17,7 @@ import almanac.client.UploadStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
@@ -183,7 +184,7 @@ final class Delivery {
         }
         InParts.Step beginAnew = () -> {
             guard.run();
-            new StoppedRuns(bookmark, laterWrites, pipe, mayGoInParts).settle(output);
+            new StoppedRuns(bookmark, laterWrites, pipe, mayGoInParts).settle(opened, output);
         };
         boolean isCuttable;
         try {
@@ -212,7 +213,7 @@ final class Delivery {
 
     /** Under the first run's key these bytes would lose to whatever came since, which is wrong if they are a job's next file. */
     private void requireUnfollowed() {
-        if (laterWrites.follow(bookmark.upload(), /* hasCommitted= */ false)) {
+        if (laterWrites.follow(bookmark.upload(), Set.of())) {
             throw new Failure(
                     Exit.OUTCOME_UNKNOWN,
                     "the run at " + bookmark.upload().begun()

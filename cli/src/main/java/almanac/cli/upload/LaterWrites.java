@@ -7,13 +7,19 @@ import almanac.client.Page;
 import almanac.client.Paging;
 import almanac.client.RefusedException;
 import almanac.client.Table;
+import almanac.client.Upload;
+import almanac.client.UploadOptions;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells from a table's history whether others have written since an earlier run began. What it can't tell counts as a yes. */
 record LaterWrites(Table table, FileOptions options) {
     private static final int PAGE_COMMITS = 1000;
     private static final int MOST_COMMITS = 20 * PAGE_COMMITS;
+    private static final Set<String> ENDS = Set.of("committed", "refused", "aborted");
 
     /** For a new run's record. Ask before its base is fixed. Null if the cluster doesn't say, which must not stop an upload that mends a table. */
     @Nullable
@@ -28,23 +34,24 @@ record LaterWrites(Table table, FileOptions options) {
     /**
      * Whether an upload, a change of columns or a drop has followed the run's start. Edits count if this command overwrites them.
      *
-     * @param hasCommitted whether one of those commits is the run's own
+     * @param own the ids of uploads that are known to be this command's
      */
-    boolean follow(Unsettled run, boolean hasCommitted) {
+    boolean follow(Unsettled run, Set<String> own) {
         Long begunAt = run.version();
         if (begunAt == null) {
             return true;
         }
         try {
             boolean editsCount = overwritesEdits();
-            int others = hasCommitted ? -1 : 0;
             int read = 0;
             for (Page<HistoryEntry> page = table.history(Paging.first(PAGE_COMMITS));
                     page != null && read < MOST_COMMITS;
                     page = page.next().orElse(null)) {
                 for (HistoryEntry commit : page.items()) {
                     read++;
-                    if (commit.version() > begunAt && counts(commit, editsCount) && ++others > 0) {
+                    if (commit.version() > begunAt
+                            && counts(commit, editsCount)
+                            && commit.upload().filter(own::contains).isEmpty()) {
                         return true;
                     }
                     if (commit.version() <= begunAt + 1) {
@@ -56,6 +63,33 @@ record LaterWrites(Table table, FileOptions options) {
         } catch (RefusedException refused) {
             return begunAt > 0 || !isOfNoTable(refused);
         }
+    }
+
+    /** Whether a merge of others has not ended yet. It would lose to one that is opened after it. Ask before {@link #follow}, since it may commit between the two. */
+    boolean areUnderWay(Set<String> own) {
+        try {
+            return table.uploads().stream()
+                    .anyMatch(upload -> !ENDS.contains(upload.state())
+                            && upload.action().orElse("merge").equals("merge")
+                            && !own.contains(upload.id()));
+        } catch (RefusedException refused) {
+            return !isOfNoTable(refused);
+        }
+    }
+
+    /** Whether that run is known to have committed. */
+    boolean hasCommitOf(Unsettled run) {
+        try {
+            return Stream.of(run.key(), run.key() + Delivery.OF_PARTS)
+                    .flatMap(key -> uploadUnder(key).stream())
+                    .anyMatch(upload -> upload.status().state().equals("committed"));
+        } catch (AlmanacClientException _) {
+            return false;
+        }
+    }
+
+    Optional<Upload> uploadUnder(String idempotencyKey) {
+        return table.uploadUnder(UploadOptions.DEFAULT.idempotencyKey(idempotencyKey));
     }
 
     /** Whether the file ends edits or merges from before its base, by the command's options or the table's settings. */

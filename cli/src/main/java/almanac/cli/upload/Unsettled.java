@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the table's, from before its base was fixed. Null if the cluster didn't say, and in a record of release 0.4.0
  * @param isOneRequest false for a folder, which is listed again between its last byte and its commit. Null if its files decide.
  *     True only for some pipes of release 0.4.0
- * @param isFollowed of a pipe without an origin: this user has committed another upload since
+ * @param isFollowed this user may have committed another upload since
+ * @param hasNextRun that upload was a bare pipe like this one, or had ended this record while its run still lived
  */
 record Unsettled(
         String key,
@@ -30,7 +31,8 @@ record Unsettled(
         @Nullable String content,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long version,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isOneRequest,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isFollowed) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isFollowed,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasNextRun) {
 
     enum Kind {
         REPLACE,
@@ -68,6 +70,33 @@ record Unsettled(
     }
 
     Unsettled with(String digest) {
+        return with(digest, isFollowed, hasNextRun);
+    }
+
+    Unsettled followed() {
+        return with(content, true, hasNextRun);
+    }
+
+    Unsettled leftBehind() {
+        return with(content, true, true);
+    }
+
+    /** This record, once a later upload that doesn't supersede it is known to be committed. */
+    Unsettled after(Unsettled later) {
+        if (command.origin() != null) {
+            return this;
+        }
+        return command.mayBe(later.command) && command.hasOriginOf(later.command) && content != null
+                ? leftBehind()
+                : followed();
+    }
+
+    /** Whether its job has gone on, so that the record is only for a rerun with its bytes. Release 0.4.0 didn't note what had followed. */
+    boolean isLeftBehind() {
+        return Boolean.TRUE.equals(version == null && content != null ? isFollowed : hasNextRun);
+    }
+
+    private Unsettled with(@Nullable String digest, @Nullable Boolean followed, @Nullable Boolean nextRun) {
         return new Unsettled(
                 key,
                 cluster,
@@ -79,25 +108,8 @@ record Unsettled(
                 digest,
                 version,
                 isOneRequest,
-                isFollowed);
-    }
-
-    /** This record, once a later upload that doesn't supersede it is known to be committed. */
-    Unsettled followed() {
-        return content != null && command.origin() == null
-                ? new Unsettled(
-                        key,
-                        cluster,
-                        line,
-                        begunMillis,
-                        windowSeconds,
-                        build,
-                        command,
-                        content,
-                        version,
-                        isOneRequest,
-                        true)
-                : this;
+                followed,
+                nextRun);
     }
 
     /**
@@ -133,12 +145,17 @@ record Unsettled(
         return content != null && earlier.isOf(cluster) && (command.kind() == Kind.REPLACE || isNextOfJob);
     }
 
+    /** If so, a recovery has come between, and the table's versions say nothing of what followed it. */
+    boolean isOfAnotherLineThan(ClusterInfo now) {
+        return !mayBeEqual(line, now.line());
+    }
+
     /** If so, the cluster might take its key for a new one. */
     boolean mayBeForgottenBy(ClusterInfo now) {
         long ageSeconds = Duration.ofMillis(System.currentTimeMillis() - begunMillis)
                 .abs()
                 .toSeconds();
-        return !mayBeEqual(line, now.line())
+        return isOfAnotherLineThan(now)
                 || ageSeconds >= Math.min(windowSeconds, now.idempotencyWindow().toSeconds());
     }
 

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -242,6 +243,7 @@ public final class UploadCommand extends TableCommand {
         Bookmark bookmark = new Bookmark(
                 UnsettledFile.of(table.name()),
                 cluster,
+                new LaterWrites(table, options),
                 command,
                 !files.equals(paths),
                 key,
@@ -326,7 +328,7 @@ public final class UploadCommand extends TableCommand {
         }
         requireNoSuccessor(table, bookmark, result.version());
         if (bookmark.mayBeNew()) {
-            requireCurrent(table, bookmark, result.version());
+            requireCurrent(table, bookmark, result);
         } else if (bookmark.isRetry()) {
             remarkIfOutdated(table, result.version());
         }
@@ -360,9 +362,9 @@ public final class UploadCommand extends TableCommand {
     }
 
     /** A rerun and a new upload of the same bytes come to the same only while no other upload has followed the first. */
-    private void requireCurrent(Table table, Bookmark bookmark, long version) {
+    private void requireCurrent(Table table, Bookmark bookmark, UploadResult result) {
         try {
-            if (!new LaterWrites(table, options).follow(bookmark.upload(), /* hasCommitted= */ true)) {
+            if (!new LaterWrites(table, options).follow(bookmark.upload(), Set.of(result.upload()))) {
                 return;
             }
         } catch (AlmanacClientException _) {
@@ -370,7 +372,7 @@ public final class UploadCommand extends TableCommand {
         }
         throw new Failure(
                 Exit.OUTCOME_UNKNOWN,
-                "these bytes were committed as version " + version
+                "these bytes were committed as version " + result.version()
                         + " for a run that got no outcome, and another upload"
                         + " may have followed: see `almanac history`.\nIf this was that run again, nothing is left to do."
                         + " If it is a new upload, it is not saved: add --restart");

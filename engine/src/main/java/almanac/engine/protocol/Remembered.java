@@ -1,6 +1,8 @@
 package almanac.engine.protocol;
 
 import almanac.engine.admit.NodeLimit;
+import almanac.engine.catalog.Ids;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.Problem;
 import almanac.engine.core.Request;
@@ -117,6 +119,16 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
         }
         boolean cannotTell = Request.isOfUnread(request.digest()) && !Request.isOfUnread(digest);
         return new Outcome.Refused(
-                (cannotTell ? NodeLimit.leftOpen("It is too small to read this one.") : Request.keyReused()).problem());
+                (cannotTell ? NodeLimit.leftOpen("It is too small to read this one.") : keyReused()).problem());
+    }
+
+    /** It names the key's upload, so that a sender who no longer has that request can learn how it ended. */
+    private AlmanacException keyReused() {
+        long upload = switch (outcome) {
+            case Outcome.Opened opened -> opened.upload();
+            case Outcome.Ended ended -> ended.upload();
+            default -> 0;
+        };
+        return upload == 0 ? Request.keyReused() : Request.keyReused().with("upload", Ids.text(upload));
     }
 }

@@ -1,0 +1,28 @@
+# A reordered rerun beats a merge that has only fixed its base
+
+Names: rerun-overtakes-a-begun-merge
+State: open
+
+## Who found it
+
+The model that fixed try-reruns-2.
+
+## How it showed
+
+Only in a test. A `--from --merge` commits, and its reply is lost. A colleague calls `beginMerge`, or starts a merge in one request whose file takes long to make. The rerun prints other bytes and commits. The colleague's rows with the same keys are then superseded, and their reply says so.
+
+## Cause
+
+Such a merge has its place in the order under its idempotency key, and no request lists those. It is what is left of [try-reruns-2](try-reruns-2.md).
+
+## Fix
+
+None yet. To give the rerun the first run's place would drop a job's fresh rows, as in [feed4-5](feed4-5.md). To refuse every such rerun would stop each scheduled merge after a lost reply. The cluster would have to tell whether any merge was begun since a given one.
+
+## Cost
+
+None.
+
+## Test
+
+`RerunTest.aReorderedRerunDoesNotOvertakeAMergeThatHasOnlyFixedItsBase` is an expected failure.
