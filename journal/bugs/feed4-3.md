@@ -18,7 +18,7 @@ The committer moved the base back to the first pass, but gave the upload the lat
 ## Fix
 
 `OpenedAt.backAt` gives it the revision of the commit that made its base. So every merge that was opened since comes later, even one that is still open. The sync now names that base even if no version has come since.
-The upload is refused if a replace may have ended the stamps of such merges. A first pass at a table that doesn't exist has nowhere to note a base, so its file takes that of the next.
+The upload is refused if a replace may have ended the stamps of such merges. A first pass at a table that doesn't exist has nowhere to note a base, which is [a bug of its own](sync-without-a-table-keeps-no-base.md).
 
 ## Cost
 

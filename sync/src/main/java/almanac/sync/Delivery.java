@@ -62,7 +62,10 @@ final class Delivery {
 
     /** Takes over the base of any earlier pass that read these bytes, and leaves it to the next in case this one fails. */
     void bindBase(Stamp stamp) {
-        firstSeenAt = note.keepBase(stamp, seenAt);
+        FirstReading first = new FirstReading(table, stamp);
+        // The question comes first, since to ask it while there is no table is what leaves the answer.
+        boolean precedesTable = merges && note.knowsNothingOf(stamp) && first.foundNoTable() && note.hasTable();
+        firstSeenAt = note.keepBase(stamp, precedesTable ? first.base() : seenAt, !precedesTable);
     }
 
     /** Whether the table has left an earlier pass's base behind. That base never moves, so every pass would be refused. */

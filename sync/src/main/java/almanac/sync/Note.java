@@ -3,15 +3,20 @@ package almanac.sync;
 import almanac.client.RefusedException;
 import almanac.client.Table;
 import almanac.client.TableInfo;
-import java.util.Objects;
-import java.util.regex.Matcher;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What all processes remember of a source. The table keeps it: a commit sets it to its tag, and a pass that learns more replaces it
  * without making a version. It is read before the source, and each change is refused if another process has since changed more than
- * its base.
+ * its bases.
  */
 final class Note {
     /** No tag has one. */
@@ -20,6 +25,7 @@ final class Note {
     private static final String BEFORE_BASE = "\tbases ";
     private static final Pattern BASE = Pattern.compile("b([0-9a-f]{32})=(\\d{1,18})");
     private static final int MAX_TRIES = 10;
+    private static final int MAX_CHARS = 1024;
 
     /** @param lastCommit the random word of its tag, or empty before the first. Only a commit changes it */
     private record Head(String lastCommit, Stamp sent, String sighting) {}
@@ -27,27 +33,38 @@ final class Note {
     /** Bytes that no pass has committed yet were at the source when the table was at this version. Later writes are newer than they. */
     private record Base(String bytes, long version) {}
 
-    private record Content(Head head, @Nullable Base base) {
+    /** @param bases newest first. They last until a commit, since any other bytes may be only an error page */
+    private record Content(Head head, List<Base> bases) {
         static Content parse(String text, String address) {
             String[] all = text.split(BEFORE_BASE, 2);
             String[] both = all[0].split(BEFORE_SIGHTING, 2);
-            Matcher base = BASE.matcher(all.length == 2 ? all[1] : "");
             return new Content(
                     new Head(text.split(" ", 2)[0], Stamp.in(both[0], address), both.length == 2 ? both[1] : ""),
-                    base.find() ? new Base(base.group(1), Long.parseLong(base.group(2))) : null);
+                    BASE.matcher(all.length == 2 ? all[1] : "")
+                            .results()
+                            .map(base -> new Base(base.group(1), Long.parseLong(base.group(2))))
+                            .toList());
         }
 
         String text(String address) {
             return head.sent.tag(head.lastCommit, address)
                     + BEFORE_SIGHTING
                     + head.sighting
-                    + (base == null ? "" : BEFORE_BASE + "b" + base.bytes + "=" + base.version);
+                    + (bases.isEmpty() ? "" : BEFORE_BASE)
+                    + bases.stream()
+                            .map(base -> "b" + base.bytes + "=" + base.version)
+                            .collect(Collectors.joining(" "));
         }
-    }
 
-    private interface BaseChange {
-        @Nullable
-        Base of(@Nullable Base noted);
+        /** It keeps the first and the last ones, since a file that comes back is most likely from before an outage, or recent. */
+        Content fitted(String address) {
+            if (bases.size() < 2 || text(address).length() <= MAX_CHARS) {
+                return this;
+            }
+            List<Base> fewer = new ArrayList<>(bases);
+            fewer.remove(bases.size() / 2);
+            return new Content(head, fewer).fitted(address);
+        }
     }
 
     private final Table table;
@@ -56,11 +73,11 @@ final class Note {
     /** Without a table, nothing can be kept. */
     private final boolean hasTable;
 
-    /** The one that this pass has found or noted. Any other is of a pass that may have seen the source later. */
-    private @Nullable Base own;
+    /** Those that this pass has found or noted. Any other is of a pass that may have seen the source later. */
+    private final Set<Base> own = new HashSet<>();
 
-    /** The last that this pass has noted itself. */
-    private @Nullable Base written;
+    /** Those that this pass has noted of its own look. */
+    private final Set<Base> written = new HashSet<>();
 
     private String text;
     private Content content;
@@ -73,7 +90,7 @@ final class Note {
         hasTable = info != null;
         text = info == null ? "" : info.syncNote();
         content = Content.parse(text, address);
-        own = content.base;
+        own.addAll(content.bases);
     }
 
     boolean hasTable() {
@@ -106,24 +123,46 @@ final class Note {
 
     /** The source holds what was sent, so no earlier file of it awaits a commit. */
     void keepSent(Stamp sent) {
-        change(new Head(content.head.lastCommit, sent, sighting()), noted -> Objects.equals(noted, own) ? null : noted);
+        change(
+                new Head(content.head.lastCommit, sent, sighting()),
+                noted -> noted.stream().filter(base -> !own.contains(base)).toList());
+    }
+
+    /** Whether no sync has committed to the table, or noted these bytes. */
+    boolean knowsNothingOf(Stamp stamp) {
+        return content.head.lastCommit.isEmpty() && baseOf(Digests.of(stamp.digest()), content.bases) == null;
     }
 
     /**
      * Notes that the source had these bytes at that version, unless another pass has.
      *
-     * @return the version at which that other pass saw them, or else null
+     * @param isOwnLook false if that was an earlier pass's finding
+     * @return the version at which another pass saw them, or else null
      */
     @Nullable
-    Long keepBase(Stamp stamp, long version) {
+    Long keepBase(Stamp stamp, long version, boolean isOwnLook) {
         Base seen = new Base(Digests.of(stamp.digest()), version);
         change(content.head, noted -> {
-            boolean isNoted = noted != null && noted.bytes.equals(seen.bytes) && noted.version <= version;
-            written = isNoted ? written : seen;
-            return isNoted ? noted : seen;
+            Base earlier = baseOf(seen.bytes, noted);
+            if (earlier != null && earlier.version <= version) {
+                return noted;
+            }
+            if (isOwnLook) {
+                written.add(seen);
+            }
+            return Stream.concat(Stream.of(seen), noted.stream().filter(other -> !other.equals(earlier)))
+                    .toList();
         });
-        own = content.base;
-        return own == null || own.equals(written) ? null : own.version;
+        Base kept = baseOf(seen.bytes, content.bases);
+        if (kept == null) {
+            return null;
+        }
+        own.add(kept);
+        return written.contains(kept) ? null : kept.version;
+    }
+
+    private static @Nullable Base baseOf(String bytes, List<Base> bases) {
+        return bases.stream().filter(base -> base.bytes.equals(bytes)).findAny().orElse(null);
     }
 
     /** Makes the next pass take a base of its own. */
@@ -131,9 +170,9 @@ final class Note {
         keepSent(sent());
     }
 
-    private void change(Head head, BaseChange base) {
+    private void change(Head head, UnaryOperator<List<Base>> bases) {
         for (int tries = 1; hasTable; tries++) {
-            Content next = new Content(head, base.of(content.base));
+            Content next = new Content(head, bases.apply(content.bases)).fitted(address);
             try {
                 if (!next.equals(content)) {
                     table.noteSync(text, next.text(address));

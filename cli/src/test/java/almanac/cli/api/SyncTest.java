@@ -57,6 +57,7 @@ class SyncTest extends ApiContract {
     private static final String A = "sku,price\na,1\nb,1\n";
     private static final String B = "sku,price\na,2\nb,2\n";
     private static final String C = "sku,price\na,3\nb,3\n";
+    private static final String MERGES = ",'options':{'mode':'merge'}";
 
     @TempDir
     Path spool;
@@ -265,15 +266,67 @@ class SyncTest extends ApiContract {
         assertNextPassLeaves("a,3", "b,3");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {A, C + "a,twice\n"})
-    void fileThatComesBackAfterAnotherWasSeenTakesANewBase(String between) {
+    @Test
+    void fileThatComesBackAfterTheLoadedOneTakesANewBase() {
         loadAWithoutStandingThenPublish(B);
         failAfter(() -> mergeRow("a,9"));
-        publish(between);
-        assertThat(pass(url())).isNotEqualTo(Result.UPLOADED);
+        publish(A);
+        assertThat(pass(url())).isEqualTo(Result.UNCHANGED);
         publish(B);
         assertNextPassLeaves("a,2", "b,2");
+    }
+
+    /** Thirty are more than the note has room for. */
+    @ParameterizedTest
+    @CsvSource({"replace,1", "merge,30"})
+    void fileKeepsItsBaseThoughRefusedPagesComeInBetween(String mode, int pages) {
+        String options = ",'quiet_seconds':0,'options':{'mode':'%s'}".formatted(mode);
+        loadAWithoutStandingThenPublish(B);
+        failAfter(() -> mergeRow("a,9"));
+        for (int page = 0; page < pages; page++) {
+            publish("<html>Down for maintenance, try " + page + "</html>\n");
+            assertThat(sync(url(), options).once()).isFalse();
+        }
+        publish(B);
+        assertThat(sync(url(), options).once()).isTrue();
+        assertThat(rows()).containsExactly("a,9", "b,2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void fileThatWasReadBeforeItsTableWasMadeIsNotMergedOverLaterMerges(boolean isMadeEmpty) {
+        publish(B);
+        failAfter(MERGES, () -> {
+            if (isMadeEmpty) {
+                almanac.table(tenantName, "prices").create("sku", List.of("sku", "price"));
+            }
+            mergeRow("a,9");
+        });
+        assertThat(sync(url(), MERGES).once()).isEqualTo(isMadeEmpty);
+        assertThat(rows()).isEqualTo(isMadeEmpty ? List.of("a,9", "b,2") : List.of("a,9"));
+        assertThat(passes.getLast().message()).contains(isMadeEmpty ? "later merges: 1" : "almanac upload");
+
+        publish(C);
+        assertThat(sync(url(), MERGES).once()).isTrue();
+        assertHolds(C);
+    }
+
+    @Test
+    void mergingSyncMakesItsTableAfterAPassThatFailed() {
+        publish(B);
+        failAfter(MERGES, () -> {});
+        assertThat(sync(url(), MERGES).once()).isTrue();
+        assertHolds(B);
+    }
+
+    @Test
+    @KnownBug("sync-without-a-table-keeps-no-base")
+    void fileThatWasReadBeforeItsTableWasMadeOverwritesNoLaterMerge() {
+        String overwrites = ",'options':{'overwrite_merges':true}";
+        publish(B);
+        failAfter(overwrites, () -> mergeRow("a,9"));
+        sync(url(), overwrites).once();
+        assertThat(rows()).contains("a,9");
     }
 
     @ParameterizedTest
@@ -335,7 +388,7 @@ class SyncTest extends ApiContract {
         loadAThenPublish(B);
         mergeRow("b,8");
         failAfter(() -> mergeRow("a,9"));
-        assertThat(sync(url(), ",'options':{'mode':'merge'}").once()).isTrue();
+        assertThat(sync(url(), MERGES).once()).isTrue();
         assertThat(rows()).containsExactly("a,9", "b,2");
         assertThat(passes.getLast().message()).contains("rows left to later merges: 1");
     }
@@ -346,7 +399,7 @@ class SyncTest extends ApiContract {
         failAfter(() -> {});
         Upload later = almanac.table(tenantName, "prices").openMerge(UploadOptions.DEFAULT);
         later.putPart(1, Csv.of("sku,price\na,9\n"));
-        assertThat(sync(url(), ",'options':{'mode':'merge'}").once()).isTrue();
+        assertThat(sync(url(), MERGES).once()).isTrue();
         later.commit(1);
         assertThat(rows()).containsExactly("a,9", "b,2");
     }
@@ -381,9 +434,14 @@ class SyncTest extends ApiContract {
         assertThat(sync.once()).isTrue();
     }
 
-    @Test
-    void mergeThatAPurgeFollowsDuringAPassStays() {
-        loadAWithoutStandingThenPublish(B);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void mergeThatAPurgeFollowsDuringAPassStays(boolean mergesStand) {
+        if (mergesStand) {
+            loadAThenPublish(B);
+        } else {
+            loadAWithoutStandingThenPublish(B);
+        }
         meanwhile.add(() -> {
             mergeRow("a,9");
             http.post(table + "/purge", "").ok();
@@ -426,14 +484,13 @@ class SyncTest extends ApiContract {
 
     @Test
     void slowInstanceMergesNoFileAgainThoughAPersonsTagHasComeBack() {
-        String merges = ",'options':{'mode':'merge'}";
         replace("source=tool", A).ok();
         publish(B);
         meanwhile.add(() -> {
-            assertThat(sync(url(), merges).once()).isTrue();
+            assertThat(sync(url(), MERGES).once()).isTrue();
             http.post(table + "/merge?source=tool", "sku,price\na,9\n").ok();
         });
-        assertThat(sync(url(), merges).once()).isTrue();
+        assertThat(sync(url(), MERGES).once()).isTrue();
         assertThat(rows()).containsExactly("a,9", "b,2");
     }
 
@@ -799,11 +856,16 @@ class SyncTest extends ApiContract {
     }
 
     private void failAfter(Runnable write) {
+        failAfter("", write);
+    }
+
+    private void failAfter(String fields, Runnable write) {
         meanwhile.add(() -> {
             write.run();
             throw new IllegalStateException("the spool's disk has failed");
         });
-        assertThat(pass(url())).isEqualTo(Result.FAILED);
+        sync(url(), fields).once();
+        assertThat(passes.getLast().result()).isEqualTo(Result.FAILED);
     }
 
     private void cutFirstDownloadAfterAMerge() {

@@ -133,7 +133,11 @@ class EarlierNamesTest {
         play(scene -> {
             scene.replace("rename=a:b,b:a", "id,b,a", "k,1,2");
 
-            assertRefused(ErrorCode.CONFLICT, () -> sendAsSyncThatFailedAtFirstVersion(scene));
+            assertThatThrownBy(() -> sendAsSyncThatFailedAtFirstVersion(scene))
+                    .isInstanceOfSatisfying(
+                            AlmanacException.class,
+                            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT))
+                    .hasMessageContaining("replaced, restored or dropped at version 2, after the base 1");
             assertThat(lines(scene)).containsExactly("id,b,a", "k,1,2");
         });
     }
