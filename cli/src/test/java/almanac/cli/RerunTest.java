@@ -22,7 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -310,21 +310,22 @@ class RerunTest {
         table.replace(Csv.of("sku,note\nk1,old\n"));
         String command = table.name() + " --merge --from 'cat overlap'";
         almanac.write("overlap", "sku,note\nk1,open\n");
-        AtomicBoolean isFirstTry = new AtomicBoolean(true);
-        Executable next = () -> {
+        FutureTask<Long> next = new FutureTask<>(() -> {
             almanac.write("overlap", "sku,note\nk1,closed\n");
-            assertThat(versionOf(command)).isEqualTo(2);
+            return versionOf(command);
+        });
+        // Every try of the commit waits for that one run.
+        Runnable awaitNext = () -> {
+            next.run();
+            assertDoesNotThrow(() -> next.get());
         };
         URI node = cluster.nodes().config().node("build-1").url();
         try (CutLink dead = new CutLink(node, COMMIT, point);
-                CutLink slow = CutLink.holding(dead.url(), COMMIT, () -> {
-                    if (isFirstTry.getAndSet(false)) {
-                        assertDoesNotThrow(next);
-                    }
-                })) {
+                CutLink slow = CutLink.holding(dead.url(), COMMIT, awaitNext)) {
             upload(command + " --token-file data/admin.token --url " + slow.url())
                     .expect(Exit.OUTCOME_UNKNOWN);
         }
+        assertThat(next.resultNow()).isEqualTo(2);
         almanac.write("overlap", "sku,note\nk1," + newest + "\n");
 
         upload(command).expect(exit);
