@@ -41,7 +41,7 @@ Further testers then tried to break the fixes. They found 20 bugs, and ten of th
 | Merges and undo | 877 random stories, 175 of them across a roll, the way back and `--finish` | try-merges-1 to 6 |
 | The client, the buffer and waiting edits | 2,132 moves to the followers' thread. 1.8 million answers across 16 exhausted heaps and 4 kills. No put over 1.2 s beside 1,500 waiting patches a second | try-client-1 to 4 |
 
-The mends of those 20 had no tester. The fixes of stores, inputs, the page, backups, erasures and quotas got theirs late, and this page has only their first finds: [try-inputs-1 to 4](bugs/gaps-in-the-fixes-of-inputs.md), [try-stores-2](bugs/audit-6.md), and try-stores-1.
+Not all of those 20 are mended, as their files say, and the mends had no tester. The fixes of stores, inputs, the page, backups, erasures and quotas got theirs late, and this page has only their first finds: [try-inputs-1 to 4](bugs/gaps-in-the-fixes-of-inputs.md), [try-stores-2](bugs/audit-6.md), and try-stores-1.
 That one is that the new sync gets `source_changed` from a committer of 0.4.0. The changelog says to upgrade the sync last.
 
 The script of java4-4 still says WRONG, because a forced start now suspends its token. With one added call that resumes tokens it says RIGHT, and WRONG on 0.4.0. Another model found that copy as strict.
@@ -49,7 +49,9 @@ The script of java4-4 still says WRONG, because a forced start now suspends its 
 ## Tests that ask less than they might
 
 - The simulation takes from the product's own record whether a merge is unrecorded. The checker accepts a refused undo after overlapping merges at level 7 too, since it doesn't know the level.
+- The model copies the product's rule for [a carried cell](bugs/carried-cell-outlasts-its-merge.md), so it expects that open bug's rows.
 - The rules on IP ranges are in no model.
+- `ParquetTest`'s expected failure on the spelling of numbers became a test of Almanac's own spelling, and `PlainLinesTest` asks for fewer shortcuts where padding is checked.
 - `FoldsTest.uploadThatHoldsRowNumbersWinsTheRace` was changed after it failed. An upload that committed 3 ms later had its differences merged into one that was too small to fold. It now demands that no fold stays due, and then makes one due.
 - `FaultRunTest` failed once beside other runs on four cores: a node stayed unsafe to stop, as it held a table's only copy. That is not traced. It passed in CI.
 
