@@ -41,7 +41,7 @@ Further testers then tried to break the fixes. They found 20 bugs, and ten of th
 | Merges and undo | 877 random stories, 175 of them across a roll, the way back and `--finish` | try-merges-1 to 6 |
 | The client, the buffer and waiting edits | 2,132 moves to the followers' thread. 1.8 million answers across 16 exhausted heaps and 4 kills. No put over 1.2 s beside 1,500 waiting patches a second | try-client-1 to 4 |
 
-Not all of those 20 are mended, as their files say, and the mends had no tester. The fixes of stores, inputs, the page, backups, erasures and quotas got theirs late, and this page has only their first finds: [try-inputs-1 to 4](bugs/gaps-in-the-fixes-of-inputs.md), [try-stores-2](bugs/audit-6.md), and try-stores-1.
+Not all of those 20 are mended, as their files say, and the mends had no tester. The fixes of stores, inputs, the page, backups, erasures and quotas got theirs late, and this page has only their first finds: [try-inputs-1 to 4](bugs/gaps-in-the-fixes-of-inputs.md), [try-stores-2](bugs/audit-6.md), [3 and 4](bugs/audit-1.md), [try-backups-1](bugs/tokens-outlast-their-manager.md) and [2](bugs/room-outside-quotas.md), and try-stores-1.
 That one is that the new sync gets `source_changed` from a committer of 0.4.0. The changelog says to upgrade the sync last.
 
 The script of java4-4 still says WRONG, because a forced start now suspends its token. With one added call that resumes tokens it says RIGHT, and WRONG on 0.4.0. Another model found that copy as strict.

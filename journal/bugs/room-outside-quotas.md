@@ -1,7 +1,7 @@
 # A tenant could take room that no quota counted
 
 Names: room-outside-quotas, dropped-pointers-fill-nodes
-State: fixed, from level 7
+State: open. It is fixed from level 7 but for requests' outcomes and aborted builds, and the fix refuses too much
 
 ## Who found it
 
@@ -70,3 +70,7 @@ The three expected failures were changed:
 - `listsOfDryRunsAreRefusedOrCounted` now measures the runs that uploads own. The outcomes of its 19 requests alone were over its limit, even where they were refused.
 
 Their limits are the same. `mergesThatChangeNoSizeLeaveRoomForNightlyFiles` is unchanged, and stays within the least bound of 12 MiB. `runsOfDryRunsOfMergesAreBounded` and `mergesThatHaveLeftTooMuchStopNoNightlyFileAndGoOnAfterAPurgeOrTheHistory` are new.
+
+## After its testing
+
+A tester, which is a model, showed that the fix counts each replace of a small table as a leftover (try-backups-2). With a quota of 4 MB, the 577th replace of a table of 44 KB in a day got 507, and no route shows that count. `Leftovers.displaced` exempts only files that are objects of their own, and a small table's lies in a pack. No test shows this yet.

@@ -1,7 +1,7 @@
 # A revoked manager's tokens went on working
 
 Names: tokens-outlast-their-manager
-State: fixed. For a leaked admin token, the operator must say since when it was known
+State: open. It is fixed but for the tokens of a manager that was revoked with `keep_issued`
 
 ## Who found it
 
@@ -42,3 +42,7 @@ The admin's own tokens since that time end too. They are revoked one request at 
 
 Three in `RevocationsTest`, one each in `RightsTest` and the browser, the simulation's `Revoker`, and the checker's tokens.
 `RevocationsTest.tokensOfAManagerThatAnEarlierReleaseRevokedStayUntilItIsRevokedAgain` replaces a test of the faulty behaviour, and failed without the fix. `RotationTest.whatTheOldAdminTokenBeganOrMadeSinceItsLeakEndsWithTheRotation` runs on a real node.
+
+## After its testing
+
+A tester, which is a model, showed that `--leaked-since` misses the tokens of such a manager (try-backups-1). `LeakedAdminToken` takes its suspects from the list of tokens, which leaves out ended ones. A cure is to revoke also each token that was itself made since then by a manager that is not listed. No test shows this yet.

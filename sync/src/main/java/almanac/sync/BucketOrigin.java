@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -211,7 +210,7 @@ final class BucketOrigin implements Origin {
 
         @Override
         public Duration age() {
-            return first.ages().max(Comparator.naturalOrder()).orElse(Duration.ZERO);
+            return first.age().orElse(Duration.ZERO);
         }
 
         @Override

@@ -9,7 +9,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -67,11 +66,9 @@ record Listing(String prefix, List<S3Object> parts, Optional<S3Object> marker, S
 
     /** Of its latest part. */
     Optional<Duration> age() {
-        return ages().min(Comparator.naturalOrder());
-    }
-
-    Stream<Duration> ages() {
-        return parts.stream().map(part -> Duration.between(part.lastModified(), now));
+        return parts.stream()
+                .map(part -> Duration.between(part.lastModified(), now))
+                .min(Comparator.naturalOrder());
     }
 
     /** The least number in the parts' names, such as 0 for {@code part-00000.csv}. -1 unless each has one, and no two the same. */
