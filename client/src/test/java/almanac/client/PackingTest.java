@@ -126,11 +126,14 @@ class PackingTest {
         packing = new Packing(() -> nowNanos, () -> packerNanos, true);
         Content.Reading frames = new PackedContent(plain, packing, positions::add).open();
         ByteArrayOutputStream sent = new ByteArrayOutputStream();
+        List<Integer> lengths = new ArrayList<>();
         packing.callBegan();
         for (ByteBuffer frame; (frame = frames.next()) != null; nowNanos += 100L * frame.remaining()) {
             sent.write(frame.array(), frame.arrayOffset() + frame.position(), frame.remaining());
+            lengths.add(frame.remaining());
         }
-        assertThat(sent.size()).isBetween(file.length / 3, file.length * 2 / 3);
+        assertThat(lengths).anyMatch(length -> length > Content.PIECE_BYTES);
+        assertThat(sent.size()).isLessThan(file.length * 2 / 3);
         assertThat(positions).isSorted().endsWith((long) file.length);
         assertThat(new ZstdInputStream(new ByteArrayInputStream(sent.toByteArray())).readAllBytes())
                 .isEqualTo(file);
