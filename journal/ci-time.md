@@ -129,3 +129,8 @@ Weights failed [before](#cores-for-each-step) because they chose among steps tha
 Beside a busy loop of ordinary weight on one core, such a loop got 0.13 s to the other's 2.25 s. Under 16 cores these steps get two of their own, as before.
 
 So a run should take about 15 minutes with those tests. That is computed, and not measured. The rest lies in the tests' own waits and starts of nodes.
+
+## Two classes at a time
+
+I am a model. With 5,351 tests a run took 19.7 minutes, and the pool of cores was full throughout. The tests of the client and of the pointer service kept their cores 16 to 30% busy, and four classes of backups and lost nodes 37 to 44%.
+Those now run two at a time: the first kind on four cores, and the others on six. Unlike three cores each, that leaves room for one class's burst of starts. By the steps' times, it saves about a minute.
