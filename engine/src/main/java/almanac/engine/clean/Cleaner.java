@@ -7,8 +7,10 @@ import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.history.Remnant;
@@ -52,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  *       runs go once the history's horizon has passed that barrier.
  *   <li>A run that a merge replaced goes sooner, if a remnant stands in for it: see {@link Thinning}.
  *   <li>What a table wrote before its purge goes without that wait: see {@link Eraser}.
+ *   <li>A forced start may go on from any voter's disk. So while one of those lacks the barrier, only parts and replaced runs go.
  * </ul>
  *
  * <p>A round looks at one {@link Window} of the segments, runs, data files and parts. It goes on to the next ones, for no longer than its
@@ -194,7 +197,8 @@ public final class Cleaner {
         List<Versioned<Sweep>> sweeps = catalog.list(Sweep.FAMILY, "");
         List<Versioned<Pointer>> pointers = marks.due.read();
         List<Versioned<Erasure>> erasures = catalog.list(Erasure.FAMILY, "");
-        boolean onHold = !Hold.ofBackups(catalog).isEmpty();
+        boolean isBackingUp = !Hold.ofBackups(catalog).isEmpty();
+        Versioned<Recovered> lastLoss = catalog.read(Recovered.FAMILY, "");
         boolean followsForcedStart = Hold.followsForcedStart(catalog);
         List<FileRef> pins = catalog.stream(Claims.Claim.FAMILY, "", "")
                 .map(claim -> claim.get().pinned())
@@ -206,6 +210,8 @@ public final class Cleaner {
         claimed.addAll(withEarlierMerges(erasures));
 
         Marks.Live live = marks.mark(pointers, pins, horizon);
+        boolean onHold =
+                isBackingUp || !troubles.attempt("free room and erase purged rows", () -> requireNoWayBack(lastLoss));
         // A purge may keep a table's file, so what it left is known only while the table can be read.
         erasures.stream()
                 .filter(erasure -> marks.hasRead(erasure.name()))
@@ -230,12 +236,14 @@ public final class Cleaner {
         unnamed.removeAll(suspectsOfKept.among(lasting.keySet(), window.endsPass(), live.unreadableKept(), Set.of()));
 
         boolean partsAreGone = troubles.attempt("delete parts", () -> delete(parts, owner -> !open.contains(owner)));
+        if (!isBackingUp) {
+            troubles.attempt("delete merged runs", () -> thinning.delete(unnamed));
+        }
         boolean isClean = false;
         if (!onHold) {
             boolean filesAreGone = troubles.attempt("delete data files", () -> deleteDataFiles(bases, spared, live));
             troubles.attempt("note whose the data files are", () -> deeds.match(bases.keySet(), open, marks));
             troubles.attempt("sweep", () -> sweep(sweeps, horizon, window, lasting, unnamed));
-            troubles.attempt("delete merged runs", () -> thinning.delete(unnamed));
             LongPredicate needed =
                     owner -> open.contains(owner) || live.owners().contains(owner);
             boolean runsAreGone = troubles.attempt(
@@ -268,6 +276,14 @@ public final class Cleaner {
                 pointers.stream().filter(pointer -> pointer.value() != null).toList(),
                 recorded,
                 onHold);
+    }
+
+    /** Fails if a forced start could take the map back before this window's reads, or has done so since. */
+    private void requireNoWayBack(Versioned<Recovered> lastLoss) {
+        node.catalog().syncWithAllVoters();
+        if (!node.catalog().holds(lastLoss.unchanged())) {
+            throw ErrorCode.UNAVAILABLE.because("The cluster has just been forced to start.");
+        }
     }
 
     /**

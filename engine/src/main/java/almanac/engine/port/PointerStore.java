@@ -57,6 +57,14 @@ public interface PointerStore {
      */
     CompletableFuture<Long> barrier();
 
+    /**
+     * A {@link #barrier} that every voter has on its disk, so that no forced start from those disks goes back before it. Fails
+     * with {@code UNAVAILABLE}, and names the voters that lack it. The default is for a store that has no replicas.
+     */
+    default CompletableFuture<Long> barrierOfAllVoters() {
+        return barrier();
+    }
+
     /** Fails with {@code UNAVAILABLE} unless the object store says that no other group has taken this one's place. */
     default CompletableFuture<Boolean> requireLatestEra() {
         return CompletableFuture.completedFuture(true);

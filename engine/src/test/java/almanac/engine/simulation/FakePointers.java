@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Shares;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.maintain.ForcedStart;
 import almanac.engine.port.PointerStore;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ final class FakePointers {
 
     /** Whether every swap is sent twice, and answered for the second time. */
     boolean resends;
+
+    /** Whether a voter is away, whose disk keeps the map as it then was. */
+    boolean lacksVoter;
 
     private final World world;
     private final Network network;
@@ -68,6 +72,7 @@ final class FakePointers {
         log.add(List.of());
         appliedMillis.add(world.nowMillis());
         eraStart = revision();
+        lacksVoter = false;
         map.clear();
         shares = new Shares(map::get);
         ForcedStart.mapAfter(new PointerStore.Changes(eraStart, true, earlier), world.nowMillis())
@@ -115,6 +120,13 @@ final class FakePointers {
             public CompletableFuture<Long> barrier() {
                 return network.call(
                         life, Network.POINTER, "barrier", TIMEOUT_MILLIS, reply -> reply.complete(revision()));
+            }
+
+            @Override
+            public CompletableFuture<Long> barrierOfAllVoters() {
+                return lacksVoter
+                        ? CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.because("A voter is away."))
+                        : CompletableFuture.completedFuture(revision());
             }
 
             @Override

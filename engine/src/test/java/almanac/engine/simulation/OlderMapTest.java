@@ -6,6 +6,7 @@ import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.core.Caller;
@@ -17,9 +18,14 @@ import almanac.engine.storage.ObjectNames;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Tokens;
 import almanac.reference.KnownBug;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,9 +50,7 @@ class OlderMapTest {
             awaitVisits(scene);
 
             assertThat(scene.rows()).isEqualTo(rows);
-            versions.forEach((version, then) -> assertThat(Scene.lines(scene.outside.await(scene.export(version, 0))))
-                    .as("version %d", version)
-                    .isEqualTo(then));
+            assertVersionsAre(scene, versions);
             scene.passHours(12);
             long late = scene.put("zz", "a=after");
             List<String> lateRows = scene.rows();
@@ -59,27 +63,119 @@ class OlderMapTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @KnownBug("test-oper-2")
     void tableOutlastsTheLossOfAPurgeOrOfMoreReplacesThanItsHistoryKeeps(boolean isPurged) {
+        Scene.largeForADay(scene -> loseAPurgeOrReplaces(scene, isPurged, OlderMapTest::mapOfAVoterThatLeaves));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @KnownBug("restored-pointer-disk-names-deleted-files")
+    void tableOutlastsThatAlsoOnADiskThatWasPutBackFromACopy(boolean isPurged) {
+        Scene.largeForADay(scene -> loseAPurgeOrReplaces(scene, isPurged, OlderMapTest::mapAtRest));
+    }
+
+    private static void loseAPurgeOrReplaces(Scene scene, boolean isPurged, Function<Scene, List<Change>> disk) {
+        scene.replace("", file(100, "kept"));
+        IntStream.range(0, 30).forEach(row -> scene.put("k" + row, "a=edited"));
+        List<String> rows = scene.rows();
+        List<Change> older = disk.apply(scene);
+        scene.auditor.stop();
+        if (isPurged) {
+            purge(scene, "purge");
+        } else {
+            IntStream.range(0, 5).forEach(night -> scene.replace("", file(100, "lost" + night)));
+        }
+        scene.outside.sleep(10 * scene.cluster.settings.cleaningMillis());
+        // Or the warning of the loss would end the test first.
+        scene.cluster.world.hasDamage = true;
+
+        force(scene, older);
+        awaitVisits(scene);
+
+        assertThatCode(scene::rows).as("its export").doesNotThrowAnyException();
+        assertThat(scene.rows()).isEqualTo(rows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void everyVersionOfAVotersMapOutlastsWhateverFollowedItsLeaving(int seed) {
         Scene.largeForADay(scene -> {
-            scene.replace("", file(100, "kept"));
-            IntStream.range(0, 30).forEach(row -> scene.put("k" + row, "a=edited"));
+            Map<Long, List<String>> versions = RemnantsTest.edit(scene, 30);
             List<String> rows = scene.rows();
-            List<Change> older = mapAtRest(scene);
+            List<Change> older = mapOfAVoterThatLeaves(scene);
             scene.auditor.stop();
-            if (isPurged) {
-                scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
-            } else {
-                IntStream.range(0, 5).forEach(night -> scene.replace("", file(100, "lost" + night)));
+            List<Runnable> steps = new ArrayList<>(List.of(
+                    () -> editUntilRunsAreReplaced(scene),
+                    () -> purge(scene, "purge"),
+                    () -> IntStream.range(0, 5)
+                            .forEach(night -> scene.replace("overwrite_edits=true", file(100, "lost" + night))),
+                    () -> scene.passHours(30),
+                    () -> {
+                        scene.drop();
+                        purge(scene, "purge of what was dropped");
+                        scene.replace("", file(100, "lost"));
+                    }));
+            Collections.shuffle(steps, new Random(seed));
+            for (Runnable step : steps) {
+                step.run();
+                scene.outside.sleep(4 * scene.cluster.settings.cleaningMillis());
             }
-            scene.outside.sleep(10 * scene.cluster.settings.cleaningMillis());
-            // Or the warning of the loss would end the test first.
-            scene.cluster.world.hasDamage = true;
 
             force(scene, older);
             awaitVisits(scene);
 
-            assertThatCode(scene::rows).as("its export").doesNotThrowAnyException();
+            assertThat(scene.rows()).isEqualTo(rows);
+            assertVersionsAre(scene, versions);
+        });
+    }
+
+    @Test
+    void erasureWaitsForAnAbsentVoterAndEndsOnItsReturn() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(100, "erased"));
+            List<String> files = List.copyOf(scene.cluster.objects.names("base/"));
+            mapOfAVoterThatLeaves(scene);
+            scene.drop();
+            purge(scene, "purge");
+            BooleanSupplier isDone = () ->
+                    scene.cluster.pointers.get(Erasure.FAMILY, TABLE.toString()).isDone();
+            long millis = 10 * scene.cluster.settings.cleaningMillis();
+            scene.outside.sleep(millis);
+            assertThat(isDone.getAsBoolean()).isFalse();
+            assertThat(scene.cluster.objects.names("base/")).containsAll(files);
+
+            scene.cluster.pointers.lacksVoter = false;
+
+            scene.cluster.within(millis, "the erasure ends", isDone);
+            assertThat(scene.cluster.objects.names("base/")).doesNotContainAnyElementsOf(files);
+        });
+    }
+
+    @Test
+    void roundThatReadTheLostMapDeletesNothingAfterTheForce() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(100, "kept"));
+            List<String> rows = scene.rows();
+            List<Change> older = mapOfAVoterThatLeaves(scene);
+            scene.auditor.stop();
+            purge(scene, "purge");
+            scene.put("k0", "a=lost");
+            List<String> builders = scene.cluster.with(Role.BUILD).stream()
+                    .map(builder -> builder.id)
+                    .toList();
+            Network.Hold marking = scene.cluster.network.holdReplies(
+                    Scene.starting("get pack/").and(message -> builders.contains(message.from())));
+            scene.cluster.within(
+                    2 * scene.cluster.settings.cleaningMillis(),
+                    "the cleaner reads the table",
+                    () -> marking.count() > 0);
+
+            marking.stop();
+            force(scene, older);
+            marking.release();
+            awaitVisits(scene);
+            scene.outside.sleep(2 * scene.cluster.settings.cleaningMillis());
+
             assertThat(scene.rows()).isEqualTo(rows);
         });
     }
@@ -215,6 +311,22 @@ class OlderMapTest {
     private static List<Change> mapAtRest(Scene scene) {
         scene.outside.sleep(2000);
         return scene.cluster.pointers.records();
+    }
+
+    private static List<Change> mapOfAVoterThatLeaves(Scene scene) {
+        List<Change> map = mapAtRest(scene);
+        scene.cluster.pointers.lacksVoter = true;
+        return map;
+    }
+
+    private static void purge(Scene scene, String key) {
+        scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", key)));
+    }
+
+    private static void assertVersionsAre(Scene scene, Map<Long, List<String>> versions) {
+        versions.forEach((version, then) -> assertThat(Scene.lines(scene.outside.await(scene.export(version, 0))))
+                .as("version %d", version)
+                .isEqualTo(then));
     }
 
     private static void editUntilRunsAreReplaced(Scene scene) {

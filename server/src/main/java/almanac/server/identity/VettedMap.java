@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -165,12 +166,21 @@ final class VettedMap implements PointerStore {
 
     @Override
     public CompletableFuture<Long> barrier() {
+        return vetted(pointers::barrier);
+    }
+
+    @Override
+    public CompletableFuture<Long> barrierOfAllVoters() {
+        return vetted(pointers::barrierOfAllVoters);
+    }
+
+    private CompletableFuture<Long> vetted(Supplier<CompletableFuture<Long>> barrier) {
         String reason = refusal;
         if (reason != null) {
             return failedFuture(ErrorCode.UNAVAILABLE.because(reason + "."));
         }
         Point seen = witness.point();
-        return pointers.barrier().thenApply(revision -> {
+        return barrier.get().thenApply(revision -> {
             if (seen != null && revision < seen.revision()) {
                 Refusal behind = Refusal.of(seen.at(revision), "this node", seen);
                 wentBack = true;

@@ -96,6 +96,19 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Long> barrierOfAllVoters() {
+        return barrier().thenCompose(revision -> {
+            CompletableFuture<Long> answer = new CompletableFuture<>();
+            onLoop(
+                    answer,
+                    () -> new Laggards(contacts, calls)
+                            .awaitNone()
+                            .onComplete(_ -> answer.complete(revision), answer::completeExceptionally));
+            return answer;
+        });
+    }
+
+    @Override
     public CompletableFuture<Changes> changesAfter(long revision) {
         CompletableFuture<Changes> answer = new CompletableFuture<>();
         onLoop(

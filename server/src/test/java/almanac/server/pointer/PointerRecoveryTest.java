@@ -16,7 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -82,6 +84,39 @@ class PointerRecoveryTest {
             group.startAll();
 
             assertThat(group.read()).isEqualTo(Map.of("key", "kept"));
+        }
+    }
+
+    @Test
+    void barrierOfAllVotersWaitsForEachVoterAndForNoSpare() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 4, Map.of())) {
+            Callable<Boolean> passes = () -> group.store
+                    .barrierOfAllVoters()
+                    .handle((_, failure) -> failure == null)
+                    .join();
+            group.stop(3, 2);
+            group.put("missed", "kept");
+            await(
+                    "the absent voter is named",
+                    () -> group.store
+                            .barrierOfAllVoters()
+                            .handle((_, failure) -> Objects.requireNonNull(failure, "it passed without a voter"))
+                            .join()
+                            .getMessage()
+                            .contains("[p2]"));
+
+            group.start(2);
+            await("the voter has returned", passes);
+            group.put("latest", "kept");
+            await("all have the latest", passes);
+
+            group.crash(0, 1, 2);
+            for (int member = 0; member < 3; member++) {
+                Image log = new MemberDisk(group.folder(member).resolve("pointer"))
+                        .load()
+                        .orElseThrow();
+                assertThat(log.map().changes()).anyMatch(change -> change.key().equals("latest"));
+            }
         }
     }
 
