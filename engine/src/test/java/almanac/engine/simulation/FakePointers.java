@@ -124,9 +124,16 @@ final class FakePointers {
 
             @Override
             public CompletableFuture<Long> barrierOfAllVoters() {
-                return lacksVoter
-                        ? CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.because("A voter is away."))
-                        : CompletableFuture.completedFuture(revision());
+                if (!lacksVoter) {
+                    return CompletableFuture.completedFuture(revision());
+                }
+                return network.call(life, Network.POINTER, "voters", TIMEOUT_MILLIS, reply -> {
+                    if (lacksVoter) {
+                        reply.completeExceptionally(ErrorCode.UNAVAILABLE.because("A voter is away."));
+                    } else {
+                        reply.complete(revision());
+                    }
+                });
             }
 
             @Override

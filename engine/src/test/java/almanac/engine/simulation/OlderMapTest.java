@@ -159,20 +159,13 @@ class OlderMapTest {
             List<Change> older = mapOfAVoterThatLeaves(scene);
             scene.auditor.stop();
             purge(scene, "purge");
-            scene.put("k0", "a=lost");
-            List<String> builders = scene.cluster.with(Role.BUILD).stream()
-                    .map(builder -> builder.id)
-                    .toList();
-            Network.Hold marking = scene.cluster.network.holdReplies(
-                    Scene.starting("get pack/").and(message -> builders.contains(message.from())));
+            scene.outside.sleep(2 * scene.cluster.settings.cleaningMillis());
+            Network.Hold asking = scene.cluster.network.holdRequests(Scene.starting("voters"));
             scene.cluster.within(
-                    2 * scene.cluster.settings.cleaningMillis(),
-                    "the cleaner reads the table",
-                    () -> marking.count() > 0);
+                    2 * scene.cluster.settings.cleaningMillis(), "the cleaner asks", () -> asking.count() > 0);
 
-            marking.stop();
-            force(scene, older);
-            marking.release();
+            scene.cluster.pointers.force(older);
+            asking.release();
             awaitVisits(scene);
             scene.outside.sleep(2 * scene.cluster.settings.cleaningMillis());
 
