@@ -1,11 +1,11 @@
 # A forced start that loses a purge, or several replaces, damages the whole table
 
 Names: test-oper-2
-State: open
+State: fixed for the disk of a voter, and for a day for that of a third voter that had no successor. [Older disks](restored-pointer-disk-names-deleted-files.md) are open
 
 ## Who found it
 
-An independent tester, which is a model.
+An independent tester, which is a model. Another model fixed it.
 
 ## How it showed
 
@@ -14,12 +14,30 @@ Only the writes that the disk lacks should be lost.
 
 ## Cause
 
-The cleaner deletes data files, and a purge's runs and shares, as soon as the newest map no longer needs them. The older map still names them.
+The cleaner deleted data files, and a purge's runs and shares, as soon as the newest map no longer needed them. The older map still named them. Expired history went the same way after a day.
 
 ## Fix
 
-None was tried. The cleaner could wait until every voter has the revision that freed them. For older disks, the start could take the table's newest snapshot that the store has.
+Before it deletes, the cleaner sees that every voter has applied the revision that it went by. Ratis applies only what its own log has synced, and the members' reports already say how far they are, so no message changes and it works at either level.
+Otherwise the round goes as it does beside a backup. Replaced runs still go, since the forced start rebuilds them, and so do the parts of ended uploads.
+
+Two more ways led to the same damage:
+
+- A round that had read the lost map could delete after the forced start, when all voters are level again. It now checks that none came between.
+- One voter of three loses its vote after ten minutes even with no spare, and its disk is still the one to force. It counts for the history's length.
+
+| Option | |
+|---|---|
+| Keep only what the absent voter's log names | Nobody knows where the log of a node that is away ends |
+| Wait for a former voter until it is removed | One dead node of three would fill the store, unless a person acts. That is far likelier than two lost disks on top of it |
+| Keep a copy of the map in the store, and force from the later of the two | It would cover any disk, and hold nothing up. Not built: see [the open bug](restored-pointer-disk-names-deleted-files.md) |
+
+## Cost
+
+While a voter is away, no data file or expired history is deleted, and no erasure goes on. That lasts ten minutes where there is a spare, and a day more for one of three without. Where the voter keeps its vote, as one of five without a spare does, it lasts until the node returns or is removed.
+The builder's troubles name the node. Each window of a round takes one more barrier, and a report from each pointer node.
 
 ## Test
 
-`OlderMapTest.tableOutlastsTheLossOfAPurgeOrOfMoreReplacesThanItsHistoryKeeps`, which is expected to fail in both cases.
+In `OlderMapTest`: `tableOutlastsTheLossOfAPurgeOrOfMoreReplacesThanItsHistoryKeeps`, `everyVersionOfAVotersMapOutlastsWhateverFollowedItsLeaving`, `erasureWaitsForAnAbsentVoterAndEndsOnItsReturn` and `roundThatReadTheLostMapDeletesNothingAfterTheForce`.
+With those, `HealingTest.filesOfAVoterThatWentWithNoSuccessorStayUntilIt` fails without its check. `PointerRecoveryTest.barrierOfAllVotersWaitsForEachVoterAndForNoSpare` runs the new barrier on real members.

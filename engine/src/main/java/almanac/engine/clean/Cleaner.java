@@ -10,7 +10,6 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
-import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.history.Remnant;
@@ -54,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  *       runs go once the history's horizon has passed that barrier.
  *   <li>A run that a merge replaced goes sooner, if a remnant stands in for it: see {@link Thinning}.
  *   <li>What a table wrote before its purge goes without that wait: see {@link Eraser}.
- *   <li>A forced start may go on from any voter's disk. So while one of those lacks the barrier, only parts and replaced runs go.
+ *   <li>While a forced start could go back before the barrier, only parts and replaced runs go: see {@link OlderMaps}.
  * </ul>
  *
  * <p>A round looks at one {@link Window} of the segments, runs, data files and parts. It goes on to the next ones, for no longer than its
@@ -103,6 +102,7 @@ public final class Cleaner {
     private final Suspects suspectsOfKept = new Suspects();
     private final Clearances clearances = new Clearances();
     private final Absences absences;
+    private final OlderMaps olderMaps;
     private Marks marks;
     private long horizonGeneration = -1;
     private long horizonAtMillis;
@@ -116,6 +116,7 @@ public final class Cleaner {
         this.thinning = new Thinning(node);
         this.folder = new Folder(node);
         this.absences = new Absences(node);
+        this.olderMaps = new OlderMaps(node);
         this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace(), absences);
         this.mender = new Mender(node);
         this.oldUndos = new OldUndos(node, writes);
@@ -210,8 +211,8 @@ public final class Cleaner {
         claimed.addAll(withEarlierMerges(erasures));
 
         Marks.Live live = marks.mark(pointers, pins, horizon);
-        boolean onHold =
-                isBackingUp || !troubles.attempt("free room and erase purged rows", () -> requireNoWayBack(lastLoss));
+        boolean onHold = isBackingUp
+                || !troubles.attempt("free room and erase purged rows", () -> olderMaps.requireNone(lastLoss));
         // A purge may keep a table's file, so what it left is known only while the table can be read.
         erasures.stream()
                 .filter(erasure -> marks.hasRead(erasure.name()))
@@ -276,14 +277,6 @@ public final class Cleaner {
                 pointers.stream().filter(pointer -> pointer.value() != null).toList(),
                 recorded,
                 onHold);
-    }
-
-    /** Fails if a forced start could take the map back before this window's reads, or has done so since. */
-    private void requireNoWayBack(Versioned<Recovered> lastLoss) {
-        node.catalog().syncWithAllVoters();
-        if (!node.catalog().holds(lastLoss.unchanged())) {
-            throw ErrorCode.UNAVAILABLE.because("The cluster has just been forced to start.");
-        }
     }
 
     /**

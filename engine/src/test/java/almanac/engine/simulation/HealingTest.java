@@ -11,11 +11,14 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.members.Policy;
 import almanac.engine.members.Reconciler;
 import almanac.engine.members.Requests;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When the reconciler acts, and when it must not. */
 class HealingTest {
@@ -39,6 +42,31 @@ class HealingTest {
 
             fleet.crash("pointer-3");
             awaitVoters(fleet, 1, 2, 4);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"returns", "is removed", "gets a successor", "stays away for a day"})
+    void filesOfAVoterThatWentWithNoSuccessorStayUntilIt(String end) {
+        play(STANDARD, "pointer-1 pointer-2 pointer-3 store-1 store-2 store-3", (scene, fleet) -> {
+            scene.replace("", Scene.file(100, "named"));
+            List<String> files = List.copyOf(scene.cluster.objects.names("base/"));
+            fleet.crash("pointer-1");
+            awaitVoters(fleet, 2, 3);
+            IntStream.range(0, 5).forEach(night -> scene.replace("", Scene.file(100, "later" + night)));
+            long rounds = 4 * scene.cluster.settings.cleaningMillis();
+            fleet.pass(rounds);
+            assertThat(scene.cluster.objects.names("base/")).containsAll(files);
+
+            switch (end) {
+                case "returns" -> fleet.start("pointer-1");
+                case "is removed" -> fleet.request(new Requests.Remove("pointer-1", true, false));
+                case "gets a successor" -> fleet.add("pointer-4");
+                default -> scene.passHours(26);
+            }
+
+            scene.cluster.within(
+                    rounds, "they go", () -> Collections.disjoint(files, scene.cluster.objects.names("base/")));
         });
     }
 
