@@ -46,9 +46,11 @@ class HealingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"returns", "is removed", "gets a successor", "stays away for a day"})
+    @ValueSource(strings = {"returns", "is removed", "gets a successor", "outstays the history"})
     void filesOfAVoterThatWentWithNoSuccessorStayUntilIt(String end) {
-        play(STANDARD, "pointer-1 pointer-2 pointer-3 store-1 store-2 store-3", (scene, fleet) -> {
+        long historyMillis = 600_000;
+        Scene.play(historyMillis, Scene.TINY, 8, scene -> {
+            Fleet fleet = new Fleet(scene, STANDARD, List.of("pointer-1", "pointer-2", "pointer-3", "store-1"));
             scene.replace("", Scene.file(100, "named"));
             List<String> files = List.copyOf(scene.cluster.objects.names("base/"));
             fleet.crash("pointer-1");
@@ -60,9 +62,9 @@ class HealingTest {
 
             switch (end) {
                 case "returns" -> fleet.start("pointer-1");
-                case "is removed" -> fleet.request(new Requests.Remove("pointer-1", true, false));
+                case "is removed" -> fleet.request(new Requests.Remove("pointer-1", false, true));
                 case "gets a successor" -> fleet.add("pointer-4");
-                default -> scene.passHours(26);
+                default -> fleet.pass(historyMillis);
             }
 
             scene.cluster.within(
