@@ -17,16 +17,16 @@ A key has one stamp. The second merge's said that it lacked the column, although
 
 ## Fix
 
-A stamp lacks only the columns that the one beneath it lacked too (`MergeStamp.over`). The same holds where an undo puts later merges' stamps on those that come back.
-A merge is built again if another merge or a repeat changes that answer before its commit. No format changes, so this holds at level 6 too.
+The later merge's stamp notes the cells that it carries on from the one beneath it (`MergeStamp.over`). The same holds where an undo puts later merges' stamps on those that come back.
+A merge is built again if another merge or a repeat changes that answer before its commit.
+
+The first fix changed no format, and had the later stamp take the column over. The cell then stood for the wrong merge's hours, which was [a bug of its own](carried-cell-outlasts-its-merge.md). That page has the present rule, and what level 6 does.
+To test the earlier merge's hours at the later merge would lose its cell to a replace that was open across both.
 
 ## Cost
 
 A merge that lacks a column, as all do while one is removed, looks its keys up in the stamps.
 
-The cell stands for the later merge's hours, and so can stand longer than its own merge would have, also if that one's hours were over. That is [a bug of its own](carried-cell-outlasts-its-merge.md). A replace that keeps it counts it in `kept_merged_rows`.
-To test the earlier merge's hours instead would lose its cell to a replace that was open across both. A time for each column would be exact, but a replace could then both keep and overwrite one row, which its reply and its list can't say.
-
 ## Test
 
-`MergeOmissionsTest.mergeStandsForItsCellThoughAnotherCameWhileTheColumnWasRemoved` and `soItDoesOnceAnUndoHasBroughtItBack`. The reference model has the rule as `Merges.carriedOnBy`.
+`MergeOmissionsTest.mergeStandsForItsCellThoughAnotherCameWhileTheColumnWasRemoved` and `mergeStandsForItsCellOnceAnUndoHasBroughtItBack`. The reference model has the rule as `Merges.carriedOnBy`.

@@ -56,7 +56,7 @@ final class KeyMeeting {
 
     private void sort(String name, Place place) {
         if (Place.isRemoved(name)) {
-            inRemovedColumns.put(name, place);
+            inRemovedColumns.put(name, place.succeeding(before.met().get(name)));
             return;
         }
         boolean isLater = place.version() > incoming.base();
@@ -82,6 +82,7 @@ final class KeyMeeting {
     private Edited spare() {
         held.putAll(before.places());
         held.keySet().removeIf(name -> !earlier.containsKey(name) && !later.containsKey(name));
+        held.replaceAll((name, place) -> place.leftAlone(inFile(name)));
         if (earlier.entrySet().stream().anyMatch(place -> !place.getValue().has(inFile(place.getKey())))) {
             counts.add(Count.KEPT);
         }
@@ -103,7 +104,7 @@ final class KeyMeeting {
         Map<String, Place> ended = new TreeMap<>();
         earlier.forEach((name, place) -> {
             if (upload.earlier() == Earlier.SEEN && place.has(inFile(name))) {
-                held.put(name, place);
+                held.put(name, place.leftAlone(inFile(name)));
             } else if (upload.earlier() == Earlier.SEEN || upload.earlier() == Earlier.OVERWRITTEN) {
                 ended.put(name, place);
             } else {

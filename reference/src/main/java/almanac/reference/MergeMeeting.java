@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a replace makes of a table's merges, and they of its file. The result then meets the edits. */
@@ -32,6 +33,10 @@ public final class MergeMeeting {
     private final Collection<String> columns;
     private final Incoming.Rows file;
     private final Map<String, Merges.Row> staying = new HashMap<>();
+
+    /** The staying rows, without the carried cells whose hours are over. */
+    private final Map<String, Merges.Row> standing = new HashMap<>();
+
     private final Set<String> kept = new TreeSet<>();
     private final Set<String> spared = new TreeSet<>();
     private final Map<String, Merges.Row> overwritten = new TreeMap<>();
@@ -46,17 +51,25 @@ public final class MergeMeeting {
 
     private void meet(String key, Merges.Row row, Terms terms) {
         Map<String, String> sent = file.row(key);
-        boolean differs = !Objects.equals(row.over(sent, columns), sent);
+        Function<Merges.Row, @Nullable Map<String, String>> result = merged -> merged.over(sent, columns);
+        Merges.Row later = row.notCarrying(version -> version <= terms.base());
+        boolean endsCarried = terms.overwrites() && !Objects.equals(result.apply(row), result.apply(later));
+        Merges.Row left = endsCarried ? later : row;
+        Merges.Row inTime = left.notCarrying(version -> version <= Math.min(terms.lapsedThrough(), terms.base()));
+        boolean isLater = row.version() > terms.base();
+        boolean differs = !Objects.equals(result.apply(inTime), sent);
         boolean agreesInTime = !differs && row.version() > terms.lapsedThrough();
-        if (row.version() > terms.base() || terms.protects(row) || agreesInTime) {
-            staying.put(key, row);
+        if (isLater || terms.protects(row) || agreesInTime) {
+            staying.put(key, left);
+            standing.put(key, inTime);
             if (differs) {
                 kept.add(key);
             }
             if (differs && terms.protects(row)) {
                 spared.add(key);
             }
-        } else if (differs) {
+        }
+        if (!isLater && !kept.contains(key) && !Objects.equals(result.apply(row), sent)) {
             overwritten.put(key, row);
             if (row.mayBeForgotten()) {
                 mayBeUncounted.add(key);
@@ -66,7 +79,7 @@ public final class MergeMeeting {
 
     /** The row of the file with what it keeps. */
     public @Nullable Map<String, String> row(String key) {
-        Merges.Row merged = staying.get(key);
+        Merges.Row merged = standing.get(key);
         return merged == null ? file.row(key) : merged.over(file.row(key), columns);
     }
 

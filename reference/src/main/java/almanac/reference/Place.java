@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param agreedMillis when the agreement in force began
  * @param agreed the senders whose files have agreed, since the last file that went back to one of {@code former}
  * @param former what was there before each of their agreements. It may hold null
+ * @param remembers whether {@code before} is from the last file that met it, and a later one has left it alone
  */
 public record Place(
         @Nullable String value,
@@ -25,7 +26,8 @@ public record Place(
         @Nullable Long agreedMillis,
         boolean clashes,
         Set<String> agreed,
-        Set<String> former) {
+        Set<String> former,
+        boolean remembers) {
     /** Names the place of the row itself. No column has this name. */
     public static final String ROW = "";
 
@@ -37,7 +39,7 @@ public record Place(
     }
 
     static Place written(@Nullable String value, long version, @Nullable String inFile) {
-        return new Place(value, version, inFile, inFile, null, false, Set.of(), new HashSet<>());
+        return new Place(value, version, inFile, inFile, null, false, Set.of(), new HashSet<>(), false);
     }
 
     static @Nullable String valueIn(@Nullable Map<String, String> row, String place) {
@@ -51,7 +53,7 @@ public record Place(
     /** A value that the last file took over and that was saved again keeps, for its next agreement, what was there before. */
     Place succeeding(@Nullable Place met) {
         return met != null && met.version != version && met.has(value) && has(previous)
-                ? new Place(value, version, previous, met.before, agreedMillis, clashes, agreed, former)
+                ? new Place(value, version, previous, met.before, agreedMillis, clashes, agreed, former, remembers)
                 : this;
     }
 
@@ -67,18 +69,32 @@ public record Place(
         if (has(inFile)) {
             long since = Objects.requireNonNullElse(agreedMillis, upload.nowMillis());
             return new Place(
-                    value, version, inFile, before, since, false, with(agreed, upload.sender()), with(former, before));
+                    value,
+                    version,
+                    inFile,
+                    before,
+                    since,
+                    false,
+                    with(agreed, upload.sender()),
+                    with(former, before),
+                    false);
         }
         boolean stands = agreedMillis == null && !clashes && Objects.equals(previous, inFile);
         return former.contains(inFile)
-                ? new Place(value, version, inFile, inFile, null, true, Set.of(), new HashSet<>())
-                : new Place(value, version, inFile, inFile, null, !stands, agreed, former);
+                ? new Place(value, version, inFile, inFile, null, true, Set.of(), new HashSet<>(), false)
+                : new Place(value, version, inFile, inFile, null, !stands, agreed, former, false);
+    }
+
+    /** After a file that has left it as it is. */
+    Place leftAlone(@Nullable String inFile) {
+        boolean differs = remembers || clashes || !Objects.equals(previous, inFile);
+        return new Place(value, version, previous, before, agreedMillis, clashes, agreed, former, differs);
     }
 
     /** After the file's cell has changed without meeting it, as when a merge brings or takes the row while the column is removed. */
     Place passedBy(@Nullable String was, @Nullable String inFile) {
-        return agreedMillis == null && Objects.equals(previous, was) && !Objects.equals(was, inFile)
-                ? new Place(value, version, inFile, inFile, null, clashes, agreed, former)
+        return agreedMillis == null && !remembers && Objects.equals(previous, was) && !Objects.equals(was, inFile)
+                ? new Place(value, version, inFile, inFile, null, clashes, agreed, former, false)
                 : this;
     }
 

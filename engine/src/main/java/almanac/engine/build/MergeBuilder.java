@@ -243,12 +243,30 @@ public final class MergeBuilder {
             for (int index = 0; index < rows.keys().size(); index++) {
                 Key key = rows.keys().get(index);
                 MergeStamp earlier = hidden.get(index);
-                Value stamp =
-                        earlier == null ? ofRow : own.over(earlier, endedMillis).encode();
-                out.add(key, deletes(key, rows.cells().get(index)) ? ofRemoval : stamp);
+                Value stamp = deletes(key, rows.cells().get(index))
+                        ? ofRemoval
+                        : earlier == null
+                                ? ofRow
+                                : atLevel(key, own.over(earlier, endedMillis)).encode();
+                out.add(key, stamp);
             }
             return true;
         });
+    }
+
+    /** A stamp of the level before can't stand for a carried cell. If that is in a removed column, it is the undo that is refused. */
+    private MergeStamp atLevel(Key key, MergeStamp stamp) {
+        if (upload.level() >= MergeStamp.CARRYING_LEVEL) {
+            return stamp;
+        }
+        if (stamp.carried().stream().anyMatch(cell -> columns.ids().contains(cell.column()))) {
+            throw ErrorCode.CONFLICT
+                    .because(
+                            "Another merge has saved row " + Problem.quote(key.text())
+                                    + " with a column that this one lacks. Send the merge again, with all of the table's columns.")
+                    .with("version", table.version());
+        }
+        return stamp.alone();
     }
 
     /** The rounds log the keys that have entries. Those whose edits the table's file has ended may have none. */

@@ -43,12 +43,11 @@ record ColumnOperations(Node node, History history, Draft draft, DraftPlacement 
 
     private Columns afterUndoing(Table table, long upload) {
         Columns next = ColumnChanges.afterUndoing(table, upload, history);
-        new FilledColumns(
-                        node,
-                        table,
-                        Objects.requireNonNull(table.lineage().columns().requestOf(upload)))
-                .requireNoneHiddenBy(next);
+        ColumnHistory.Step undone =
+                Objects.requireNonNull(table.lineage().columns().requestOf(upload));
+        new FilledColumns(node, table, undone).requireNoneHiddenBy(next);
         new HiddenEdits(node, history, table).requireAllComeBackIn(next);
+        new ReturningMerges(node, history, table).requireStampsOfCellsIn(next, undone, placement.settings());
         return next;
     }
 

@@ -1,17 +1,22 @@
 package almanac.engine.commit;
 
 import almanac.engine.catalog.Placement;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.storage.Damage;
+import almanac.format.cells.Columns;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Standing;
 import almanac.format.snapshot.Table;
+import almanac.format.snapshot.Trail;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Sees that the merges that a restore brings back stand until their own deadlines. Tasks only. */
+/** Sees that the merges whose rows or cells come back stand until their own deadlines. Tasks only. */
 record ReturningMerges(Node node, History history, Table table) {
     /**
      * The time up to which those of a restored version have lapsed. They have run on the hours of their own table, even after its drop,
@@ -55,6 +60,34 @@ record ReturningMerges(Node node, History history, Table table) {
         Commit.Details details =
                 first == null ? null : first.snapshot().commit().details();
         return details != null && details.action() == Commit.Action.RESTORE && details.restoredVersion() < version;
+    }
+
+    /**
+     * Throws the refusal if a removed column would come back with a cell whose merge still stands, but whose stamp a later merge may have
+     * hidden. That can only be an unrecorded one.
+     */
+    void requireStampsOfCellsIn(Columns next, ColumnHistory.Step undone, Placement settings) {
+        Trail trail = table.lineage().trail();
+        long lastUnrecorded = Math.min(table.base().version(), trail.omissions().recordedSince() - 1);
+        if (table.columns().ids().containsAll(next.ids()) || lastUnrecorded <= undone.version()) {
+            return;
+        }
+        Table last = lastUnrecorded == table.base().version() ? table : recorded(table, lastUnrecorded);
+        if (last == null || last.lineage().trail().merges() == undone.merges()) {
+            return;
+        }
+        Table before = Objects.requireNonNullElse(recorded(last, lastUnrecorded - 1), last);
+        long over = Math.max(table.standing().endedMillis(), lapsedNow(table.standing(), settings));
+        if (!before.standing().after(over).isEmpty()) {
+            throw ErrorCode.CONFLICT
+                    .because(
+                            "Merges since that change may have hidden earlier ones that still stand for the removed cells, and were"
+                                    + " opened before the cluster's upgrade was finished. To give up the standing merges, set merge_hours to 0,"
+                                    + " undo again, and set it back. Or restore version " + (undone.version() - 1)
+                                    + ".")
+                    .with("version", table.version())
+                    .with("unfit_merges", true);
+        }
     }
 
     private @Nullable Table recorded(Table from, long version) {

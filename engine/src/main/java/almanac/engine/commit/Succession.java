@@ -14,6 +14,7 @@ import almanac.engine.rebase.MetMerges;
 import almanac.engine.rebase.Prepared;
 import almanac.engine.rebase.Replacement;
 import almanac.format.keyed.Run;
+import almanac.format.rule.MergeStamp;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Deliveries;
@@ -110,6 +111,10 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
 
     /** A record that has begun must go on, even if this node has yet to learn of the level. */
     private Lineage recording(Merged merged, Lineage lineage) {
+        if (upload.level() < MergeStamp.CARRYING_LEVEL && !merged.keptCells().isEmpty()) {
+            // Its stamps don't say which cells it has carried on, so an undo must assume the worst.
+            return lineage.with(Omissions.NONE);
+        }
         Omissions was = lineage.trail().omissions();
         if (was.equals(Omissions.NONE) && Level.of(node.catalog()) < OMISSIONS_LEVEL) {
             return lineage;

@@ -198,8 +198,12 @@ final class UploadOperations {
             }
             check(upload, built);
             checkGuards(upload, built);
-            work = catchUp(new Prepared(
-                    table, built, Rebased.nothing(upload.terms(node.clock().read()), /* reportMayStop= */ false)));
+            work = catchUp(
+                    upload,
+                    new Prepared(
+                            table,
+                            built,
+                            Rebased.nothing(upload.terms(node.clock().read()), /* reportMayStop= */ false)));
         } catch (TooWideException _) {
             return null;
         } catch (AlmanacException e) {
@@ -315,7 +319,7 @@ final class UploadOperations {
                 return new Outcome.Behind();
             }
             check(upload, commit.replacement());
-            work = catchUp(wouldCrossReplace(sent.replacement()) ? sent.asDifference() : sent);
+            work = catchUp(upload, wouldCrossReplace(sent.replacement()) ? sent.asDifference() : sent);
             checkGuards(upload, work.replacement());
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
@@ -406,12 +410,13 @@ final class UploadOperations {
         }
     }
 
-    private Prepared catchUp(Prepared work) {
+    private Prepared catchUp(Upload upload, Prepared work) {
         long mostBytes = roundBytes(work.rebased());
         if (work.editBytesBehind(table) + work.trailBytesBehind(table) > 0) {
             draft.awaitRoom(Math.min(mostBytes, Rebaser.mostWrittenBytes(table, work.replacement())));
         }
-        return CatchUp.ofCommitter(node, draft.name(), mostBytes).to(table, work);
+        return CatchUp.ofCommitter(node, draft.name(), upload.mergeTerms(), mostBytes)
+                .to(table, work);
     }
 
     private long roundBytes(Rebased soFar) {

@@ -39,8 +39,9 @@ public record AtBase(MergeTerms terms, Supplier<@Nullable Table> table, UnaryOpe
                     List<@Nullable MergeStamp> stamps = new MergeStamps(
                                     keys.node(), then.hash(), then.standing().after(terms.lapsedMillis()), keys.lane())
                             .find(keys.slice(), keys.list());
-                    stamps.replaceAll(
-                            stamp -> stamp != null && stamp.isInFile(endedMillis) && terms.keeps(stamp) ? stamp : null);
+                    stamps.replaceAll(stamp -> stamp != null && stamp.isInFile(endedMillis) && terms.keeps(stamp)
+                            ? terms.unlapsed(stamp.carryingAfter(endedMillis))
+                            : null);
                     return stamps;
                 });
     }

@@ -17,23 +17,26 @@ import org.jspecify.annotations.Nullable;
 public final class CatchUp {
     private final Node node;
     private final TableName name;
+    private final MergeTerms terms;
     private final @Nullable Supplier<ObjectWriter> objects;
     private final long packBytes;
 
-    private CatchUp(Node node, TableName name, @Nullable Supplier<ObjectWriter> objects, long packBytes) {
+    private CatchUp(
+            Node node, TableName name, MergeTerms terms, @Nullable Supplier<ObjectWriter> objects, long packBytes) {
         this.node = node;
         this.name = name;
+        this.terms = terms;
         this.objects = objects;
         this.packBytes = packBytes;
     }
 
-    public static CatchUp ofBuilder(Node node, TableName name, Supplier<ObjectWriter> objects) {
-        return new CatchUp(node, name, objects, Long.MAX_VALUE);
+    public static CatchUp ofBuilder(Node node, TableName name, MergeTerms terms, Supplier<ObjectWriter> objects) {
+        return new CatchUp(node, name, terms, objects, Long.MAX_VALUE);
     }
 
     /** Its output goes into the pack. Past {@code packBytes} it throws {@link TooWideException}. */
-    public static CatchUp ofCommitter(Node node, TableName name, long packBytes) {
-        return new CatchUp(node, name, null, packBytes);
+    public static CatchUp ofCommitter(Node node, TableName name, MergeTerms terms, long packBytes) {
+        return new CatchUp(node, name, terms, null, packBytes);
     }
 
     /** Throws the upload's refusal if the edits give cause for one. The table must not {@linkplain Prepared#isOutdatedBy outdate} it. */
@@ -57,7 +60,8 @@ public final class CatchUp {
         return hasLaterUploads(table, was)
                 ? node.damage()
                         .explaining(
-                                name, () -> new LaterMerges(node, name, was, table, objects, null).reckon(packBytes))
+                                name,
+                                () -> new LaterMerges(node, name, was, table, terms, objects, null).reckon(packBytes))
                 : was.replacement();
     }
 
@@ -69,7 +73,6 @@ public final class CatchUp {
      */
     public Replacement withMerges(Prepared built, AtBase atBase, BooleanSupplier isDamaged, Consumer<FileRef> onSaved) {
         Table table = built.table();
-        MergeTerms terms = atBase.terms();
         return node.damage().explaining(name, () -> {
             Replacement file = built.replacement();
             Standing standing = table.standing();
@@ -79,7 +82,14 @@ public final class CatchUp {
                 file = new EarlierMerges(node, name, table, file, terms).meet(requireNonNull(objects), onSaved);
             }
             return table.base().replacedAt() > built.rebased().terms().base()
-                    ? new LaterMerges(node, name, new Prepared(table, file, built.rebased()), table, objects, atBase)
+                    ? new LaterMerges(
+                                    node,
+                                    name,
+                                    new Prepared(table, file, built.rebased()),
+                                    table,
+                                    terms,
+                                    objects,
+                                    atBase)
                             .reckon(packBytes)
                     : file;
         });

@@ -38,6 +38,7 @@ final class LaterMerges {
     private final Prepared was;
     private final Replacement replacement;
     private final Table table;
+    private final MergeTerms terms;
     private final @Nullable Supplier<ObjectWriter> objects;
     private final @Nullable AtBase atBase;
     private final Lane lane;
@@ -52,6 +53,7 @@ final class LaterMerges {
             TableName name,
             Prepared was,
             Table table,
+            MergeTerms terms,
             @Nullable Supplier<ObjectWriter> objects,
             @Nullable AtBase atBase) {
         this.node = node;
@@ -60,6 +62,7 @@ final class LaterMerges {
         this.replacement = was.replacement();
 
         this.table = table;
+        this.terms = terms;
         this.objects = objects;
         this.atBase = atBase;
         this.lane = objects == null ? Lane.PROMPT : Lane.BULK;
@@ -67,7 +70,7 @@ final class LaterMerges {
         this.trail = table.lineage().trail().after(since());
         this.isUndo = was.rebased().terms().earlier() == Terms.Earlier.GIVE_WAY;
         long knownMillis = atBase != null
-                ? atBase.terms().baseMillis()
+                ? terms.baseMillis()
                 : since() < was.table().base().replacedAt()
                         ? 0
                         : was.table().standing().lastMillis();
@@ -187,7 +190,8 @@ final class LaterMerges {
                         keys.list().get(index),
                         stamped.get(index),
                         rows.apply(index),
-                        fate == null ? null : Fate.decode(fate));
+                        fate == null ? null : Fate.decode(fate),
+                        terms);
                 MergeStamp kept = earlier == null ? null : earlier.get(index);
                 if (kept != null) {
                     met.leaveOut(kept, sent.get(index) != null);

@@ -45,7 +45,7 @@ public final class MadeUpRebase {
                 table,
                 Replacement.of(Columns.of(SCHEMA), file("new")),
                 Rebased.nothing(terms, /* reportMayStop= */ true));
-        CatchUp rounds = CatchUp.ofCommitter(node, NAME, Long.MAX_VALUE);
+        CatchUp rounds = CatchUp.ofCommitter(node, NAME, MergeTerms.NONE, Long.MAX_VALUE);
         return rounds.to(edited(table, ROWS / 3), rounds.to(table, work))
                 .rebased()
                 .counts();

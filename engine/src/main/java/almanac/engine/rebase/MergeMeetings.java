@@ -28,7 +28,7 @@ final class MergeMeetings {
     private static final Value REMOVED = new Value(Layer.Kind.REMOVED, new byte[0]);
 
     /** A merge of release 0.3.0 had the columns that were there before any got an id. */
-    private static final MergeStamp UNSTAMPED = new MergeStamp(1, MergeStamp.State.ROW, 0, List.of());
+    private static final MergeStamp UNSTAMPED = new MergeStamp(1, MergeStamp.State.ROW, 0, List.of(), List.of());
 
     final RunBuffer rows = new RunBuffer();
     final RunBuffer stamps = new RunBuffer();
@@ -61,6 +61,7 @@ final class MergeMeetings {
     private final List<Long> columns;
 
     private final long newestColumn;
+    private final long endedMillis;
 
     private long kept;
     private long overwritten;
@@ -97,6 +98,7 @@ final class MergeMeetings {
         keepsShape = from.hasShapeOf(to);
         columns = to.plain().cellIds();
         newestColumn = columns.stream().reduce(0L, Math::max);
+        endedMillis = table.standing().endedMillis();
     }
 
     private Rows shown(Rows stored) {
@@ -133,21 +135,23 @@ final class MergeMeetings {
     }
 
     /** For a key whose last merge came up to a replace's base. */
-    void meetEarlier(Key key, MergeStamp stamp, Rows stored, MergeTerms terms) {
+    void meetEarlier(Key key, MergeStamp found, Rows stored, MergeTerms terms) {
         Rows of = shown(stored);
-        byte[] result = result(key, stamp, of.merged(), of.sent());
-        if (Arrays.equals(result, of.sent())) {
-            return;
-        }
-        if (terms.keeps(stamp)) {
+        MergeStamp stamp = found.carryingAfter(endedMillis);
+        byte[] result = terms.keeps(stamp) ? result(key, terms.unlapsed(stamp), of.merged(), of.sent()) : of.sent();
+        if (!Arrays.equals(result, of.sent())) {
             take(key, of, result);
             list(key, Fate.Merge.KEPT_EARLIER, of.sent(), result);
-        } else {
+        } else if (contradicts(key, of, stamp)) {
             list(key, Fate.Merge.OVERWRITTEN, result(key, stamp, of.merged(), null), of.sent());
-            if (stamp.isInFile(terms.lapsedMillis())) {
-                stamps.add(key, stamp.in(MergeStamp.State.ENDED).encode());
+            if (terms.overwrites() && stamp.isInFile(terms.lapsedMillis())) {
+                restamp(key, contradicts(key, of, stamp.alone()) ? stamp.in(MergeStamp.State.ENDED) : stamp.alone());
             }
         }
+    }
+
+    private boolean contradicts(Key key, Rows of, MergeStamp stamp) {
+        return !Arrays.equals(result(key, stamp, of.merged(), of.sent()), of.sent());
     }
 
     /**
@@ -155,16 +159,22 @@ final class MergeMeetings {
      *
      * @param listed what the replace has made of an earlier merge of the key
      */
-    void meetLater(Key key, @Nullable MergeStamp stamp, Rows stored, @Nullable Fate listed) {
+    void meetLater(Key key, @Nullable MergeStamp found, Rows stored, @Nullable Fate listed, MergeTerms terms) {
         Rows of = shown(stored);
         boolean wasKept = listed != null && listed.keptMerged();
         byte[] sent = listed != null && wasKept ? cellsOf(listed.before()) : of.sent();
-        byte[] result = result(key, stamp != null ? stamp : UNSTAMPED, of.merged(), sent);
+        MergeStamp stamp = (found != null ? found : UNSTAMPED).carryingAfter(endedMillis);
+        MergeStamp later = stamp.carryingAfter(terms.baseMillis());
+        if (terms.overwrites()
+                && !Arrays.equals(result(key, later, of.merged(), sent), result(key, stamp, of.merged(), sent))) {
+            stamp = later;
+        }
+        byte[] result = result(key, terms.unlapsed(stamp), of.merged(), sent);
         take(key, of, result);
         kept -= wasKept ? 1 : 0;
-        if (listed != null && listed.overwrittenMerged()) {
-            overwritten--;
-            // The stamp that has ended the earlier merge would hide this one's.
+        overwritten -= listed != null && listed.overwrittenMerged() ? 1 : 0;
+        if (terms.overwrites() && found != null) {
+            // Even an unchanged one, since a stamp that an earlier round has written would hide it.
             restamp(key, stamp);
         }
         if (!Arrays.equals(result, sent)) {

@@ -10,12 +10,19 @@ import almanac.format.rule.MergeStamp;
  * @param overwrites whether the others end where the file contradicts them
  */
 public record MergeTerms(long baseMillis, long lapsedMillis, boolean overwrites) {
+    static final MergeTerms NONE = new MergeTerms(0, 0, false);
+
     /** Whether a merge up to the base stays whatever the file has. */
     public boolean keeps(MergeStamp stamp) {
         return !overwrites && stamp.isInFile(lapsedMillis);
     }
 
-    /** Whether any of them may. */
+    /** Without the cells that it has carried on from merges up to the base whose hours had ended. */
+    MergeStamp unlapsed(MergeStamp stamp) {
+        return stamp.carryingAfter(Math.min(lapsedMillis, baseMillis));
+    }
+
+    /** Whether any merge up to the base may stay. */
     public boolean keepsAny() {
         return !overwrites && lapsedMillis < baseMillis;
     }

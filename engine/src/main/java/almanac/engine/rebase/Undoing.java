@@ -121,7 +121,7 @@ final class Undoing {
         });
     }
 
-    /** The later merges' stamps, on top of those that come back. */
+    /** The later merges' stamps, on top of those that come back. No cell of the undone upload stands any more. */
     List<@Nullable MergeStamp> overRestored(SomeKeys named, List<@Nullable MergeStamp> stamps) {
         if (stamps.stream().allMatch(stamp -> stamp == null || stamp.lacking().isEmpty())) {
             return stamps;
@@ -130,7 +130,7 @@ final class Undoing {
         List<@Nullable MergeStamp> hidden = named.stampsIn(restored);
         List<@Nullable MergeStamp> all = new ArrayList<>();
         for (MergeStamp stamp : stamps) {
-            all.add(stamp == null ? null : stamp.over(hidden.get(all.size()), restored.endedMillis()));
+            all.add(stamp == null ? null : unfit.fitted(stamp, hidden.get(all.size()), restored));
         }
         return all;
     }

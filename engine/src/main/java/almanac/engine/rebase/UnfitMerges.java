@@ -1,7 +1,9 @@
 package almanac.engine.rebase;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import almanac.engine.catalog.Level;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
@@ -12,6 +14,7 @@ import almanac.format.rule.MergeStamp;
 import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Omissions;
+import almanac.format.snapshot.Standing;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
 import java.util.HashMap;
@@ -42,21 +45,33 @@ public final class UnfitMerges {
     /** For those of them that a merge since the upload may have been opened without, the last version that brought each. */
     private final Map<Long, Long> cameAt = new HashMap<>();
 
-    private UnfitMerges(Table table, Prepared undo, boolean undoesMerge) {
+    /** The merges after this time came after the upload. Null if the history no longer tells. */
+    private final @Nullable Long undoneMillis;
+
+    private final boolean stampsCarry;
+
+    private UnfitMerges(Node node, History history, Table table, Prepared undo) {
         this.table = table;
         this.undone = undo.rebased().terms().base();
         this.omissions = table.lineage().trail().omissions();
-        this.undoesMerge = undoesMerge;
-        ColumnHistory history = table.lineage().columns();
+        this.undoesMerge = mayBeMerge(history, table, undone);
+        this.stampsCarry = Level.of(node.catalog()) >= MergeStamp.CARRYING_LEVEL;
+        ColumnHistory columns = table.lineage().columns();
         shown = Set.copyOf(table.columns().plain().cellIds());
-        Set<Long> then = history.namesSince(undone, table.columns()).getFirst().keySet();
+        Set<Long> then = columns.namesSince(undone, table.columns()).getFirst().keySet();
         long newest = undo.replacement().overlaid().merges().restored().lastMillis();
+        Table merged = undoesMerge ? history.recorded(table, undone) : null;
+        if (merged != null) {
+            undoneMillis = merged.standing().lastMillis();
+        } else {
+            undoneMillis = undoesMerge ? null : newest;
+        }
         older = shown.stream().filter(id -> then.contains(id) || id <= newest).collect(Collectors.toSet());
         long restoredAt = table.lineage().restoredAt();
-        if (!history.reaches(restoredAt)) {
-            older.forEach(id -> cameAt.put(id, history.forgottenThrough()));
+        if (!columns.reaches(restoredAt)) {
+            older.forEach(id -> cameAt.put(id, columns.forgottenThrough()));
         }
-        for (ColumnHistory.Step step : history.stepsAfter(restoredAt)) {
+        for (ColumnHistory.Step step : columns.stepsAfter(restoredAt)) {
             // A step without an upload is one of release 0.3.0, whose merges carried no cell on.
             boolean isRequest = step.cause() == ColumnHistory.Cause.REQUEST && step.upload() != 0;
             step.changes().stream()
@@ -68,8 +83,7 @@ public final class UnfitMerges {
     /** Throws the refusal if the upload is a merge that may have superseded rows of a later one, which are stored nowhere. Tasks only. */
     static UnfitMerges of(Node node, Table table, Prepared undo) {
         History history = new History(node);
-        UnfitMerges merges = new UnfitMerges(
-                table, undo, mayBeMerge(history, table, undo.rebased().terms().base()));
+        UnfitMerges merges = new UnfitMerges(node, history, table, undo);
         if (merges.undoesMerge
                 && (merges.omissions.mayHaveSuperseded(merges.undone)
                         || !merges.areUnrecordedInOrder(history, undo.mergedThrough()))) {
@@ -97,6 +111,21 @@ public final class UnfitMerges {
                 (omissions.lackedAt(mergedAt) != null ? "came" : "may have come") + " without the column " + name);
     }
 
+    /**
+     * A later merge's stamp, with the carried cells that it would have had without the upload. Throws the refusal if it can't have those.
+     *
+     * @param hidden the key's among those that come back
+     */
+    MergeStamp fitted(MergeStamp stamp, @Nullable MergeStamp hidden, Standing restored) {
+        boolean isExact = stampsCarry && undoneMillis != null;
+        MergeStamp fitted =
+                stamp.carryingAfter(requireNonNullElse(undoneMillis, 0L)).over(hidden, restored.endedMillis());
+        if (!isExact && fitted.carried().stream().anyMatch(cell -> shown.contains(cell.column()))) {
+            throw refusal(table, undone, "came without a column that an earlier merge had");
+        }
+        return isExact ? fitted : fitted.alone();
+    }
+
     /** Whether {@link #lackedAt} may give any column for keys with these stamps. */
     boolean mayHaveLackedAny(List<@Nullable MergeStamp> stamps) {
         return !cameAt.isEmpty()
@@ -113,10 +142,8 @@ public final class UnfitMerges {
         if (recorded != null) {
             return recorded.stream().filter(older::contains).toList();
         }
-        // A stamp also has the columns of the merge before it, which may be one that the undo takes back.
         return older.stream()
-                .filter(id -> (stamp != null && stamp.lacking().contains(id))
-                        || (cameAt.containsKey(id) && (stamp == null || undoesMerge || cameAt.get(id) > undone)))
+                .filter(id -> stamp != null ? stamp.lacking().contains(id) : cameAt.containsKey(id))
                 .sorted()
                 .toList();
     }

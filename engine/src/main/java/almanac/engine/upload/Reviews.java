@@ -189,7 +189,9 @@ public final class Reviews {
         ObjectWriter objects = ObjectWriter.atRandom(node, upload.id())
                 .labelled(new Label(upload.table(), node.catalog().revision()));
         ReviewedFile file = was.at(
-                table, CatchUp.ofBuilder(node, upload.table(), () -> objects), ReviewedRows.nothing(node, upload));
+                table,
+                CatchUp.ofBuilder(node, upload.table(), upload.mergeTerms(), () -> objects),
+                ReviewedRows.nothing(node, upload));
         files.put(upload.id(), file);
         return file;
     }

@@ -94,7 +94,6 @@ final class UploadWorkflow {
     private final Node node;
     private final Workshop workshop;
     private final UploadObjects objects;
-    private final CatchUp catchUp;
     private final Arrivals arrivals;
     private final Staging staging;
     private final PointerStore.Condition guard;
@@ -115,7 +114,6 @@ final class UploadWorkflow {
         this.upload = record.get();
         this.guard = record.unchanged();
         this.objects = new UploadObjects(node, record);
-        this.catchUp = CatchUp.ofBuilder(node, upload.table(), objects::writer);
         this.pause = new MergePause(node, upload.table());
         this.arrivals = arrivals;
         this.staging = arrivals.staging;
@@ -240,6 +238,10 @@ final class UploadWorkflow {
         });
     }
 
+    private CatchUp catchUp() {
+        return CatchUp.ofBuilder(node, upload.table(), upload.mergeTerms(), objects::writer);
+    }
+
     /** Builds the file of an upload in review once more. */
     ReviewedFile rebuild(Contents contents) {
         while (true) {
@@ -298,7 +300,7 @@ final class UploadWorkflow {
         Prepared work = beforeRounds(built);
         // A merge's dry run has read the rows of just one file.
         return checkKept(
-                built.merge() != null && !upload.plan().commits() ? catchUp.to(work.table(), work) : advance(work));
+                built.merge() != null && !upload.plan().commits() ? catchUp().to(work.table(), work) : advance(work));
     }
 
     private Prepared beforeRounds(BuiltFile built) {
@@ -360,7 +362,7 @@ final class UploadWorkflow {
 
     /** With the merges up to the table that it was built on in its file, and within {@code max_removed_percent} and {@code max_changed_percent}. */
     private Prepared withMerges(Prepared built, BuiltFile.Sent sent, AtBase atBase) {
-        Replacement file = catchUp.withMerges(built, atBase, this::isDamaged, saved -> {
+        Replacement file = catchUp().withMerges(built, atBase, this::isDamaged, saved -> {
             if (upload.plan().stages()) {
                 staging.add(List.of(saved));
             }
@@ -389,7 +391,7 @@ final class UploadWorkflow {
         Prepared work = withMerges(built, sent, atBase);
         Table table = tableAfter(built.table());
         upload.checks().check(table, work.replacement());
-        Replacement file = catchUp.fileAt(table, work);
+        Replacement file = catchUp().fileAt(table, work);
         if (upload.plan().commits()
                 && file.changes() == null
                 && !arrivals.likeness.hasSeenDiffer(file.file(), table)
@@ -414,7 +416,7 @@ final class UploadWorkflow {
             throw new OutdatedException();
         }
         upload.checks().check(table, soFar.replacement());
-        Prepared work = catchUp.to(table, soFar);
+        Prepared work = catchUp().to(table, soFar);
         upload.checks().checkGuards(table, work.replacement());
         return work;
     }

@@ -54,7 +54,8 @@ final class Ask {
             long millis,
             long version,
             boolean overwrite,
-            EditPolicy policy) {}
+            EditPolicy policy,
+            int level) {}
 
     final Ledger ledger;
     final Binding binding;
@@ -147,7 +148,7 @@ final class Ask {
     }
 
     /** How it is opened on a table with these settings. */
-    Opening opening(long upload, long base, long openedAt, long order) {
+    Opening opening(long upload, long base, long openedAt, long order, int level) {
         Placement settings = ledger.settings;
         boolean overwrite = Objects.requireNonNullElse(options().overwriteEdits(), settings.overwriteEdits());
         EditPolicy own = new EditPolicy(rule().onClash(), null, rule().allowShrink());
@@ -159,7 +160,8 @@ final class Ask {
                 ledger.nowMillis(),
                 ledger.now().version(),
                 overwrite,
-                own.or(settings.policy()));
+                own.or(settings.policy()),
+                level);
     }
 
     @Override

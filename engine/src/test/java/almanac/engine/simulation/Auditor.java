@@ -38,6 +38,7 @@ import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
 import almanac.format.rows.RowFile;
+import almanac.format.rule.MergeStamp;
 import almanac.format.rule.Notes;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Commit;
@@ -227,7 +228,7 @@ final class Auditor {
         assertThat(openedAt)
                 .as("the version at the opening of %s", ask)
                 .isBetween(upload.resumable() ? now : ask.ledger.versionAt(binding.sinceMillis), now);
-        ask.openings.add(ask.opening(upload.id(), upload.base(), openedAt, orderOf(upload, ask)));
+        ask.openings.add(ask.opening(upload.id(), upload.base(), openedAt, orderOf(upload, ask), upload.level()));
     }
 
     /** A retry keeps the place of its first try. Once its key may be forgotten, the engine's own order says whether it is one. */
@@ -472,6 +473,10 @@ final class Auditor {
                     if (ask.isMerge()) {
                         replaced.isUnrecorded =
                                 saved.lineage().trail().omissions().lackedAt(saved.version()) == null;
+                        assertThat(replaced.isUnrecorded
+                                        && opened.get(commit.upload()).level() >= MergeStamp.CARRYING_LEVEL)
+                                .as("whether %s is unrecorded at a level that records", ask)
+                                .isFalse();
                         ledger.mergeHours.merged(saved.version(), ask.madeMillis, cluster.world.nowMillis());
                     } else if (ask.intent instanceof Intent.Restore restore) {
                         ledger.mergeHours.restored(

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -68,8 +69,8 @@ record ColumnStory(List<Ledger.Step> steps) {
         return changed(names);
     }
 
-    /** Takes back the change that made a version. */
-    ColumnIds afterUndoing(long version) {
+    /** Takes back the change that made a version. {@code stands} is asked about the versions of merges. */
+    ColumnIds afterUndoing(long version, LongPredicate stands) {
         int at = firstStepOf(version);
         List<Ledger.Step> later = steps.subList(at + 1, steps.size());
         if (!last().table().exists()) {
@@ -99,9 +100,9 @@ record ColumnStory(List<Ledger.Step> steps) {
         }
         boolean hidesCells = last().ids().byName().entrySet().stream()
                 .anyMatch(column -> !names.containsKey(column.getValue()) && isWrittenAfter(at, column.getKey()));
-        boolean losesAnEdit =
-                names.keySet().stream().anyMatch(id -> !last().ids().has(id) && hasLostAnEdit(id));
-        if (hidesCells || losesAnEdit) {
+        boolean losesAHold = names.keySet().stream()
+                .anyMatch(id -> !last().ids().has(id) && (hasLostAnEdit(id) || hasHiddenAMerge(id, stands)));
+        if (hidesCells || losesAHold) {
             throw ErrorCode.CONFLICT.because("");
         }
         names.replaceAll((_, name) -> Schema.fold(name));
@@ -135,14 +136,25 @@ record ColumnStory(List<Ledger.Step> steps) {
         return !lost.isEmpty();
     }
 
+    /** Whether a merge of the level before has hidden one that still stands for a cell of a removed column. */
+    private boolean hasHiddenAMerge(String id, LongPredicate stands) {
+        return steps.subList(lastStepWith(id) + 1, steps.size()).stream()
+                .filter(step -> step.replaced() != null)
+                .flatMapToLong(step -> step.replaced().merging.hidden().carriedIn((Place.REMOVED + id)::equals))
+                .anyMatch(stands);
+    }
+
     /**
      * Whether the undo of a change may be refused for merges that came while one of its columns was removed: one is unrecorded or
      * ended an edit, and the removal has left the history. Or one took out a row whose edit there is gone, since the put or deletion that
-     * gave that up may have settled.
+     * gave that up may have settled. Or an unrecorded one has followed another merge, which it may have hidden.
      */
     boolean mayRefuseUndoing(long version, LongPredicate mayHaveLeftHistory) {
         ColumnIds before = steps.get(firstStepOf(version) - 1).ids();
         boolean hasUnrecordedMerge = new Meanwhile(steps).hasUnrecordedMerge();
+        boolean mayHaveHidden = IntStream.range(firstStepOf(version), steps.size())
+                .anyMatch(at -> new Meanwhile(steps.subList(at, at + 1)).hasUnrecordedMerge()
+                        && new Meanwhile(steps.subList(0, at)).merges() > 0);
         return before.byName().values().stream()
                 .filter(id -> !last().ids().has(id)
                         && !steps.get(firstStepOf(version)).ids().has(id))
@@ -150,16 +162,20 @@ record ColumnStory(List<Ledger.Step> steps) {
                     int at = lastStepWith(id) + 1;
                     Set<String> keys = holding(id, steps.get(at));
                     keys.removeAll(holding(id, last()));
-                    return steps.subList(at, steps.size()).stream()
-                            .filter(step -> step.replaced() != null)
-                            .anyMatch(step -> (mayHaveLeftHistory.test(
-                                                    steps.get(at).table().version())
-                                            && (hasUnrecordedMerge
-                                                    || step.replaced().meeting.endsAnEdit()))
-                                    || keys.stream()
-                                            .filter(step.replaced().named)
-                                            .anyMatch(
-                                                    key -> !step.table().file().containsKey(key)));
+                    return mayHaveHidden
+                            || steps.subList(at, steps.size()).stream()
+                                    .filter(step -> step.replaced() != null)
+                                    .anyMatch(step -> (mayHaveLeftHistory.test(steps.get(at)
+                                                            .table()
+                                                            .version())
+                                                    && (hasUnrecordedMerge
+                                                            || step.replaced()
+                                                                    .meeting
+                                                                    .endsAnEdit()))
+                                            || keys.stream()
+                                                    .filter(step.replaced().named)
+                                                    .anyMatch(key ->
+                                                            !step.table().file().containsKey(key)));
                 });
     }
 

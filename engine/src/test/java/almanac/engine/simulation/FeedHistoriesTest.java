@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -89,6 +90,45 @@ class FeedHistoriesTest {
                         }),
                         "column brought back",
                         "edit of a removed column lost");
+    }
+
+    @Test
+    void soDoCellsThatMergesCarryOnWhileAColumnIsRemoved() {
+        Map<String, Integer> met = new TreeMap<>();
+        Seeds.fixed(0, 1)
+                .andFresh(2)
+                .playUntilMet(
+                        met,
+                        seed -> Scene.largeForADay(scene -> {
+                            new Feeds(scene, new Dice(seed), seed % 2 == 0 ? 0 : 120).playWithCarriedCells(() -> {});
+                            scene.auditor.met.forEach((what, count) -> met.merge(what, count, Integer::sum));
+                        }),
+                        "column brought back",
+                        "kept merged rows",
+                        "overwritten merged rows");
+    }
+
+    @Test
+    void soTheyDoBeforeAndAcrossARiseOfTheLevel() {
+        Map<String, Integer> met = new TreeMap<>();
+        Seeds.fixed(0, 1)
+                .andFresh(2)
+                .playUntilMet(
+                        met,
+                        seed -> Scene.atLevel(Upgrader.OLD, scene -> {
+                            Dice dice = new Dice(seed);
+                            AtomicInteger roundsLeft = new AtomicInteger(2 + dice.below(8));
+                            new Feeds(scene, dice, 0).playWithCarriedCells(() -> {
+                                if (roundsLeft.decrementAndGet() == 0) {
+                                    scene.cluster.pointers.startAt(Upgrader.NEW);
+                                    scene.outside.sleep(1000);
+                                }
+                            });
+                            scene.auditor.met.forEach((what, count) -> met.merge(what, count, Integer::sum));
+                        }),
+                        "column brought back",
+                        "merges given up for a column",
+                        "kept merged rows");
     }
 
     private static final class Feeds {
@@ -191,6 +231,55 @@ class FeedHistoriesTest {
             upload(
                     anyOptions() + "&mode=merge&delete_column=gone",
                     List.of(header() + ",gone", "k" + dice.below(KEYS) + cells(Map.of()) + ",1"));
+        }
+
+        void playWithCarriedCells(Runnable whileRemoved) {
+            replace(1);
+            for (int round = 0; round < 12; round++) {
+                sometimes(this::merge, this::merge, this::merge, this::endMergesOrEdit, this::merge);
+                UploadResult wrong = uploads.getLast();
+                staysOpen = true;
+                dice.<Runnable>oneOf(this::merge, () -> replace(0.7), this::edit)
+                        .run();
+                staysOpen = false;
+                List<String> removed = List.of(dice.among(columns()));
+                UploadResult removal =
+                        change(new Intent.ChangeColumns(new ColumnChange(List.of(), removed, List.of())));
+                sometimes(this::merge, this::merge, this::merge);
+                staysOpen = true;
+                sometimes(this::merge);
+                staysOpen = false;
+                whileRemoved.run();
+                if (dice.chance(0.3)) {
+                    commitOpenUploads();
+                }
+                Intent undo = new Intent.UndoColumns(removal.version(), removal.upload());
+                if (change(undo) == null) {
+                    endMerges();
+                    if (change(undo) == null) {
+                        change(new Intent.ChangeColumns(ColumnChange.adding(removed)));
+                    } else {
+                        scene.auditor.met.merge("merges given up for a column", 1, Integer::sum);
+                    }
+                }
+                commitOpenUploads();
+                dice.<Runnable>oneOf(() -> undo(wrong), this::edit).run();
+                sometimes(() -> replace(0.7), () -> replace(0.7));
+            }
+        }
+
+        private void commitOpenUploads() {
+            open.forEach(Runnable::run);
+            open.clear();
+        }
+
+        private void endMergesOrEdit() {
+            dice.<Runnable>oneOf(this::endMerges, this::edit).run();
+        }
+
+        private void endMerges() {
+            MergeOmissionsTest.setMergeHours(scene, 0);
+            MergeOmissionsTest.setMergeHours(scene, 12);
         }
 
         private void sometimes(Runnable... steps) {

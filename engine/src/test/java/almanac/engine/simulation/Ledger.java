@@ -9,6 +9,7 @@ import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.RuleOptions;
 import almanac.engine.protocol.UploadOptions;
 import almanac.format.cells.Schema;
+import almanac.format.rule.MergeStamp;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.FileChanges;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -256,8 +258,7 @@ final class Ledger {
             return List.of(judge(ask, opening, step, 0));
         }
         LongStream versions = Stream.of(mergesAt.get(step), mergesAt.get(Math.min(lastStepOf(opening.base()), step)))
-                .flatMap(merges -> merges.byKey().values().stream())
-                .mapToLong(Merges.Row::version);
+                .flatMapToLong(Merges::versions);
         return mergeHours.lapsedThrough(versions, ask, opening).stream()
                 .map(lapsed -> judge(ask, opening, step, lapsed))
                 .toList();
@@ -332,6 +333,12 @@ final class Ledger {
         if (ask.isMerge()) {
             merging = merging(incoming, opening, step);
             incoming = Csv.merged(incoming.without(merging.superseded()), table);
+            if (merging.hidden()
+                    .carriedIn(name -> !Place.isRemoved(name))
+                    .findAny()
+                    .isPresent()) {
+                verdict.must().add(ErrorCode.CONFLICT);
+            }
         }
         Gates gates = new Gates(opening.policy());
         if (ask.intent instanceof Intent.Replace file && gates.refuse(file, rulesByHeader(fit.own(), opening, step))) {
@@ -356,6 +363,12 @@ final class Ledger {
         if (mayUndoMerge && meanwhile.hasMergeOvertakenAcross(base)) {
             (undoesMerge ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);
         }
+        if (mayUndoMerge
+                && mayHaveLeftHistory(base)
+                && mergesAt.get(step).carriedIn(_ -> true).findAny().isPresent()) {
+            // Nothing then tells whether a carried cell is its own.
+            verdict.may().add(ErrorCode.CONFLICT);
+        }
         if (ask.isUndo()
                 && meanwhile.hasUnrecordedMerge()
                 && (mayUndoMerge || columnsAt(step).hasGainedAny())) {
@@ -369,17 +382,17 @@ final class Ledger {
                 : Merges.NONE;
         if (ask.isReplace()) {
             MergeMeeting met =
-                    new MergeMeeting(mergesAt.get(step).renamed(renames), sent.columns(), sent.file()::get, terms);
+                    new MergeMeeting(unendedAt(step).renamed(renames), sent.columns(), sent.file()::get, terms);
             Merges after = met.after()
                     .doubting(
                             row -> row.version() <= base && mergeHours.mayHaveLapsed(row.version(), opening.millis()));
-            merging = new Merging(after, Merges.NONE, Set.of(), met);
+            merging = new Merging(after, Merges.NONE, Merges.NONE, Set.of(), met);
             incoming = sent.withFile(met.kept(), met::row);
         } else {
             incoming = merges == 0 ? sent : meanwhile.into(sent, ids);
         }
         if (ask.intent instanceof Intent.Restore restore) {
-            Merges later = meanwhile.merged(mergesAt.get(step), ids);
+            Merges later = meanwhile.merged(mergesAt.get(step), ids).notCarrying(version -> version <= base);
             merging = Merging.ofRestore(mergesWith(later, lastStepOf(restore.version()), ownNames));
         }
         if (ask.isUndo() && !meanwhile.hasRivalOf(ask)) {
@@ -408,8 +421,11 @@ final class Ledger {
         Replaced replaced = new Replaced(
                 ask, opening.order(), table, incoming, present, ids, merging, sizes, base, way(ask, opening, incoming));
         MergeMeeting earlier = new MergeMeeting(atBase, sent.columns(), sent.file()::get, terms);
-        replaced.differsAsSent =
-                !sent.withFile(earlier.kept(), earlier::row).file().equals(previous.file());
+        Model asSent = sent.withFile(earlier.kept(), earlier::row);
+        replaced.differsAsSent = meanwhile
+                .mergedKeys()
+                .anyMatch(key ->
+                        !Objects.equals(asSent.file().get(key), previous.file().get(key)));
         replaced.mayLackItsBase = mayHaveLeftHistory(base);
         replaced.purgedAt = purgedStep <= step ? lastPurged().version() : 0;
         Set<String> leftOut = terms.leftOut(atBase);
@@ -457,17 +473,33 @@ final class Ledger {
                 steps.get(step).table().version() + 1,
                 merge.without(superseded).file().keySet(),
                 Csv.merged(merge, Model.NONE).file()::get);
-        return new Merging(mergesWith(saved, step, Map.of()), saved, superseded, null);
+        Merges after = mergesWith(saved, step, Map.of());
+        return opening.level() >= MergeStamp.CARRYING_LEVEL
+                ? new Merging(after, saved, Merges.NONE, superseded, null)
+                : new Merging(
+                        after.then(saved),
+                        saved,
+                        after.without(key -> !saved.byKey().containsKey(key)),
+                        superseded,
+                        null);
     }
 
     /** Those at a step under other names, and later ones. One whose hours a file has found over leaves nothing to carry on. */
     private Merges mergesWith(Merges later, int step, Map<String, String> names) {
-        Merges earlier = mergesAt.get(step);
+        Merges earlier = unendedAt(step);
         long version = steps.get(step).table().version();
         return earlier.without(key -> later.byKey().containsKey(key)
                         && mergeHours.hasEnded(earlier.byKey().get(key), version))
                 .renamed(names)
                 .carriedOnBy(later);
+    }
+
+    /** Without the carried cells whose hours a file has found over. */
+    private Merges unendedAt(int step) {
+        long at = steps.get(step).table().version();
+        return mergesAt.get(step)
+                .notCarrying(
+                        version -> mergeHours.mayHaveLapsed(version, nowMillis()) && mergeHours.hasEnded(version, at));
     }
 
     /** The tag of the last upload that gave one. */
@@ -603,8 +635,13 @@ final class Ledger {
     /** Throws the refusal of a change of columns or its undo, if it has one at that step. */
     ColumnIds columnsAfter(Intent change, int step) {
         return change instanceof Intent.UndoColumns undo
-                ? columnsAt(step).afterUndoing(undo.version())
+                ? columnsAt(step).afterUndoing(undo.version(), merge -> surelyStands(merge, step))
                 : columnsAt(step).after(((Intent.ChangeColumns) change).change());
+    }
+
+    private boolean surelyStands(long merge, int step) {
+        return !mergeHours.mayHaveLapsed(merge, nowMillis())
+                && !mergeHours.hasEnded(merge, steps.get(step).table().version());
     }
 
     boolean mayRefuse(Intent change, int step) {

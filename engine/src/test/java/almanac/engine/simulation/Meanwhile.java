@@ -42,6 +42,10 @@ record Meanwhile(List<Ledger.Step> steps) {
         return uploads().filter(upload -> upload.isMerge).count();
     }
 
+    Stream<String> mergedKeys() {
+        return uploads().flatMap(upload -> upload.merging.saved().byKey().keySet().stream());
+    }
+
     /** Whether a merge that was open across that version has left out superseded rows. */
     boolean hasMergeOvertakenAcross(long version) {
         return uploads()

@@ -14,13 +14,14 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.protocol.UploadResult;
+import almanac.engine.rebase.MergedRows;
 import almanac.format.cells.ColumnChange;
 import almanac.format.snapshot.Trail;
-import almanac.reference.KnownBug;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,9 +38,9 @@ class MergeOmissionsTest {
     @ValueSource(ints = {UNRECORDED, RECORDED})
     @interface AtBothLevels {}
 
-    @AtBothLevels
-    void mergeStandsForItsCellThoughAnotherCameWhileTheColumnWasRemoved(int level) {
-        play(level, scene -> {
+    @Test
+    void mergeStandsForItsCellThoughAnotherCameWhileTheColumnWasRemoved() {
+        play(RECORDED, scene -> {
             scene.replace("", "id,stock,price", "jug,5,12", "mug,5,12");
             scene.replace(MERGE, "id,stock,price", "jug,4,9");
             UploadResult removal = remove(scene, "price");
@@ -51,9 +52,102 @@ class MergeOmissionsTest {
         });
     }
 
-    @Test
-    void soItDoesOnceAnUndoHasBroughtItBack() {
+    /** The cell's own merge was two hours before the one that carries it on. */
+    @ParameterizedTest
+    @CsvSource({"5, 9", "3, 13", "0, 13"})
+    void itStandsOnlyForItsOwnHours(double hours, String price) {
         play(RECORDED, scene -> {
+            scene.replace("", "id,stock,price", "jug,5,12", "mug,5,12");
+            scene.replace(MERGE, "id,stock,price", "jug,4,9", "mug,4,9");
+            setMergeHours(scene, hours);
+            new ScriptedTable(scene).waitHours(2);
+            setMergeHours(scene, hours == 0 ? 12 : hours);
+            UploadResult removal = remove(scene, "price");
+            scene.replace(MERGE, "id,stock", "jug,3", "mug,5");
+            scene.undo(removal);
+            new ScriptedTable(scene).waitHours(2);
+            UploadResult file = scene.replace("", "id,stock,price", "jug,5,13", "mug,5,13");
+            assertThat(scene.rows()).containsExactlyInAnyOrder("jug,3," + price, "mug,5," + price);
+            assertThat(file.mergedRows())
+                    .isEqualTo(price.equals("9") ? new MergedRows(2, 0, 0) : new MergedRows(1, 1, 0));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fileThatOverwritesMergesEndsThatCellAlone(boolean isOpenAcross) {
+        play(RECORDED, scene -> {
+            scene.replace("", "id,stock,price", "jug,5,12");
+            scene.replace(MERGE, "id,stock,price", "jug,4,9");
+            LongSupplier opening = () -> openWith(scene, "overwrite_merges=true", "id,stock,price", "jug,3,13");
+            long early = isOpenAcross ? opening.getAsLong() : 0;
+            UploadResult removal = remove(scene, "price");
+            scene.replace(MERGE, "id,stock", "jug,3");
+            scene.undo(removal);
+            commit(scene, isOpenAcross ? early : opening.getAsLong());
+            assertThat(scene.rows()).containsExactly("jug,3,13");
+            scene.replace("", "id,stock,price", "jug,5,14");
+            assertThat(scene.rows()).containsExactly("jug,3,14");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 13", "true, 12"})
+    void undoneMergeStandsForNoCarriedCell(boolean hasEarlierMerge, String price) {
+        play(RECORDED, scene -> {
+            scene.replace("", "id,price,stock", "jug,12,1");
+            if (hasEarlierMerge) {
+                scene.replace(MERGE, "id,price,stock", "jug,12,1");
+            }
+            long merge = openWith(scene, MERGE, "id,price,stock", "jug,12,999");
+            UploadResult removal = remove(scene, "price");
+            long sound = openWith(scene, MERGE, "id,stock", "jug,2");
+            scene.undo(removal);
+            UploadResult wrong = commit(scene, merge);
+            commit(scene, sound);
+            scene.undo(wrong);
+            scene.replace("", "id,price,stock", "jug,13,2");
+            assertThat(scene.rows()).containsExactly("jug," + price + ",2");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removalIsNotUndoneWhileACellStandsWhoseStampTheLevelBeforeHasHidden(boolean commitsAfterTheRise) {
+        play(UNRECORDED, scene -> {
+            scene.replace("", "id,stock,price", "jug,5,12");
+            scene.replace(MERGE, "id,stock,price", "jug,4,9");
+            UploadResult removal = remove(scene, "price");
+            long merge = openWith(scene, MERGE, "id,stock", "jug,3");
+            if (commitsAfterTheRise) {
+                scene.cluster.pointers.startAt(RECORDED);
+                scene.outside.sleep(1000);
+                scene.replace(MERGE, "id,stock", "mug,1");
+            }
+            commit(scene, merge);
+            assertConflict(() -> scene.undo(removal), "set merge_hours to 0");
+            setMergeHours(scene, 0);
+            scene.undo(removal);
+            assertThat(scene.rows()).contains("jug,3,9");
+        });
+    }
+
+    @Test
+    void levelBeforeRefusesAMergeThatWouldHideTheStampOfAShownCell() {
+        play(UNRECORDED, scene -> {
+            scene.replace("", "id,a", "k,1");
+            long whole = ColumnChangesTest.open(scene, MERGE);
+            long lacking = openWith(scene, MERGE, "id,a", "k,later");
+            add(scene, "b");
+            ColumnChangesTest.putOnlyPart(scene, whole, "id,a,b", "k,merged,merged");
+            commit(scene, whole);
+            assertConflict(() -> commit(scene, lacking), "with a column that this one lacks");
+        });
+    }
+
+    @AtBothLevels
+    void mergeStandsForItsCellOnceAnUndoHasBroughtItBack(int level) {
+        play(level, scene -> {
             scene.replace("", "id,a", "j,1", "k,1");
             long whole = ColumnChangesTest.open(scene, MERGE);
             long lacking = openWith(scene, MERGE, "id,a", "k,later");
@@ -62,6 +156,10 @@ class MergeOmissionsTest {
             commit(scene, whole);
             UploadResult bad = scene.replace("overwrite_merges=true", "id,a,b", "j,bad,bad", "k,bad,merged");
             commit(scene, lacking);
+            if (level == UNRECORDED) {
+                assertUnfit(scene, bad, "came without a column that an earlier merge had");
+                return;
+            }
             scene.undo(bad);
             scene.replace("", "id,a,b", "j,1,old", "k,1,old");
             assertThat(scene.rows()).containsExactlyInAnyOrder("j,1,old", "k,later,merged");
@@ -288,39 +386,6 @@ class MergeOmissionsTest {
         });
     }
 
-    @Test
-    @KnownBug("carried-cell-outlasts-its-merge")
-    void endedMergeStandsForNoCarriedCell() {
-        play(RECORDED, scene -> {
-            scene.replace("", "id,stock,price", "jug,5,12");
-            scene.replace(MERGE, "id,stock,price", "jug,4,9");
-            setMergeHours(scene, 0);
-            setMergeHours(scene, 12);
-            UploadResult removal = remove(scene, "price");
-            scene.replace(MERGE, "id,stock", "jug,3");
-            scene.undo(removal);
-            scene.replace("", "id,stock,price", "jug,3,13");
-            assertThat(scene.rows()).containsExactly("jug,3,13");
-        });
-    }
-
-    @Test
-    @KnownBug("carried-cell-outlasts-its-merge")
-    void undoneMergeStandsForNoCarriedCell() {
-        play(RECORDED, scene -> {
-            scene.replace("", "id,price,stock", "jug,12,1");
-            long merge = openWith(scene, MERGE, "id,price,stock", "jug,12,999");
-            UploadResult removal = remove(scene, "price");
-            long sound = openWith(scene, MERGE, "id,stock", "jug,2");
-            scene.undo(removal);
-            UploadResult wrong = commit(scene, merge);
-            commit(scene, sound);
-            scene.undo(wrong);
-            scene.replace("", "id,price,stock", "jug,13,2");
-            assertThat(scene.rows()).containsExactly("jug,13,2");
-        });
-    }
-
     /** The model judges these too. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -365,7 +430,7 @@ class MergeOmissionsTest {
         });
     }
 
-    private static void setMergeHours(Scene scene, double hours) {
+    static void setMergeHours(Scene scene, double hours) {
         Caller caller = new Caller("", hours + " hours at " + scene.ledger.nowMillis());
         scene.call(
                 engine -> engine.tables().configure(TABLE, caller, null, null, EditPolicy.UNSET.withMergeHours(hours)));

@@ -12,12 +12,13 @@ import java.util.Set;
  *
  * @param after those that the table has afterwards
  * @param saved a merge's own rows
+ * @param hidden those rows with the cells that they carry on, if their level has no stamp for these
  * @param superseded the keys that a merge leaves alone
  * @param meeting null unless it is a replace
  */
-record Merging(Merges after, Merges saved, Set<String> superseded, MergeMeeting meeting) {
+record Merging(Merges after, Merges saved, Merges hidden, Set<String> superseded, MergeMeeting meeting) {
     static Merging ofRestore(Merges after) {
-        return new Merging(after, Merges.NONE, Set.of(), null);
+        return new Merging(after, Merges.NONE, Merges.NONE, Set.of(), null);
     }
 
     Set<String> kept() {

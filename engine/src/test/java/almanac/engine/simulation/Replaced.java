@@ -49,7 +49,7 @@ final class Replaced {
     /** A purge at this version, which it outlasted, may have dropped the entries of cleared keys. */
     long purgedAt;
 
-    /** Whether the file, with what it keeps from up to its base, is not the one at its base. */
+    /** Whether the file, with what it keeps from up to its base, is not the one at its base in the keys that were merged since. */
     boolean differsAsSent;
 
     /** Then nothing need be left to show that. */

@@ -141,7 +141,11 @@ final class Replies {
             if (openings.isEmpty()) {
                 long version = ledger.since(step).findFirst().orElseThrow().version();
                 openings.add(ask.opening(
-                        0, Objects.requireNonNullElse(ask.options().base(), version), version, Long.MAX_VALUE));
+                        0,
+                        Objects.requireNonNullElse(ask.options().base(), version),
+                        version,
+                        Long.MAX_VALUE,
+                        Upgrader.NEW));
             }
             for (Ask.Opening opening : openings) {
                 for (Ledger.Verdict verdict : ledger.judge(ask, opening, step)) {
