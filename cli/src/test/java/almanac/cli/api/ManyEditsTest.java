@@ -9,7 +9,6 @@ import almanac.client.Outcome;
 import almanac.client.TableEdit;
 import almanac.client.TableName;
 import almanac.client.WriteOptions;
-import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -204,13 +203,38 @@ class ManyEditsTest extends ApiContract {
     }
 
     @Test
-    @KnownBug("try-merges-5")
     void rowThatWasOverwrittenInItsDeletionsCommitDoesNotComeBackPastTheRules() {
         http.patch(table, "{'rules':{'price':{'type':'number','min':5}}}").ok();
         http.post(table + "/edits", "{'edits':[{'op':'put','key':'c','row':{'price':'5'}},{'op':'delete','key':'c'}]}")
                 .ok();
 
         http.put(table + "/rows/c?undelete=true", "{'name':'Corn','price':'3'}").fails(400, "rule_violation");
+    }
+
+    @Test
+    void rowThatWasEditedInItsDeletionsCommitComesBackAsItWasDeleted() {
+        http.patch(table + "/rows/b", "{'name':'Broad bean'}").ok();
+        http.patch(table, "{'rules':{'price':{'type':'number','min':5}}}").ok();
+        List<String> results = send(
+                http,
+                edit("1", "'op':'patch','key':'a','row':{'name':'Apricot'}"),
+                edit("2", "'op':'patch','key':'a','row':{'price':'4'}"),
+                edit("3", "'op':'delete','key':'a'"),
+                edit("4", "'op':'clear','key':'b'"),
+                edit("5", "'op':'delete','key':'b'"),
+                edit("6", "'op':'delete','key':'c'"),
+                edit("7", "'op':'delete','key':'c'"));
+        assertThat(results).containsOnly("3", "400 rule_violation");
+        http.post(table + "/columns", "{'add':['note']}").ok();
+        String undelete = table + "/rows/%s?undelete=true";
+
+        http.put(undelete.formatted("a"), "{'name':'Apple','price':'1'}").fails(400, "rule_violation");
+        http.put(undelete.formatted("a"), "{'name':'Apricot','price':'1','note':'new'}")
+                .fails(400, "rule_violation");
+        http.put(undelete.formatted("a"), "{'name':'Apricot','price':'1'}").ok();
+        http.put(undelete.formatted("b"), "{'name':'Broad bean','price':'2'}").fails(400, "rule_violation");
+        http.put(undelete.formatted("b"), "{'name':'Bean','price':'2'}").ok();
+        http.put(undelete.formatted("c"), "{'name':'Corn','price':'3'}").fails(400, "rule_violation");
     }
 
     @Test

@@ -3,6 +3,7 @@ package almanac.engine.commit;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
 import almanac.engine.admit.NodeLimit;
+import almanac.engine.catalog.Level;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.CellCheck;
 import almanac.engine.core.EditPolicy;
@@ -26,6 +27,7 @@ import almanac.format.cells.Key;
 import almanac.format.cells.Row;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.EntryBytes;
+import almanac.format.keyed.EntryTags;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Value;
@@ -68,6 +70,7 @@ final class RowEdits {
         final Request request;
         final List<CellCheck> checks;
         final Map<Key, Value> entries = new HashMap<>();
+        final Map<Key, Long> unseenRows = new HashMap<>();
         /** The positions of the edits whose keys were edited after the version that they give, or may have been. */
         final List<Integer> outdated = new ArrayList<>();
         /** The key of one that only may have been. */
@@ -110,6 +113,10 @@ final class RowEdits {
     private final List<@Nullable RowsRead> readEarly = new ArrayList<>();
 
     private final Map<Key, Value> written = new TreeMap<>();
+    /** The keys that the commit may delete after another of their edits. */
+    private final Set<Key> shortLived = new HashSet<>();
+    /** For those of them that it has written, the fingerprints of their rows. */
+    private final Map<Key, Long> unseenRows = new HashMap<>();
     /** For the edits before {@link #readUpTo}, from where that portion began. */
     private Saved saved = Saved.NONE;
 
@@ -146,10 +153,14 @@ final class RowEdits {
         }
         boolean reads = false;
         boolean mayExpire = false;
+        boolean marksDeletions = Level.of(node.catalog()) >= EntryTags.UNSEEN_ROW_LEVEL;
         for (int index = 0; index < all.size(); index++) {
             Edit edit = all.get(index);
             reads |= edit.op() == Edit.Op.DELETE || readsEntry(table, edit);
             mayExpire |= edit.expiresIn() != null;
+            if (marksDeletions && index > 0 && edit.op() == Edit.Op.DELETE) {
+                shortLived.add(keyOf(table, edit));
+            }
         }
         this.readUpTo = reads ? 0 : all.size();
         this.tags = new EditTags(node, policy, mayExpire);
@@ -188,6 +199,7 @@ final class RowEdits {
                 outcomes.add(draft.once(rows.request(), () -> {
                     Entered entered = enterIfRoom(rows, from);
                     written.putAll(entered.entries);
+                    unseenRows.putAll(entered.unseenRows);
                     writtenBytes += entered.writtenBytes;
                     tokens.add(rows.request().token());
                     return new Outcome.Committed(version);
@@ -489,11 +501,20 @@ final class RowEdits {
             case PUT -> current.followedByPut(version, wholeRow(cells), file, table.projection());
             case PATCH -> patch(current, file, cells);
         };
-        checkSize(key, entry.over(file));
+        Row row = entry.over(file);
+        checkSize(key, row);
         boolean deletesUnfiled =
                 mayExpireByDefault(edit) && file == null && !saved.erased().contains(key);
-        Value value = entry.tagged(tags.of(entered.request, edit.expiresIn(), deletesUnfiled))
-                .encode();
+        byte[] tagged = tags.of(entered.request, edit.expiresIn(), deletesUnfiled);
+        if (shortLived.contains(key)) {
+            Long unseen = entered.unseenRows.getOrDefault(key, unseenRows.get(key));
+            if (unseen != null && edit.op() == Edit.Op.DELETE) {
+                tagged = EntryTags.decode(tagged).withUnseenRow(unseen).encode();
+            }
+            entered.unseenRows.put(
+                    key, edit.op() == Edit.Op.CLEAR ? DeletedRow.AS_IN_FILE : DeletedRow.fingerprintOf(row, table));
+        }
+        Value value = entry.tagged(tagged).encode();
         entered.writtenBytes += sizeOf(value) - sizeOf(entered.entries.put(key, value));
         entered.readBytes += (fileRow == null ? 0 : fileRow.length) + (builds ? sizeOf(before) : 0);
     }

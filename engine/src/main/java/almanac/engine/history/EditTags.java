@@ -76,7 +76,8 @@ public final class EditTags {
                     ? null
                     : new EntryTags.Expiry(steadyMillis + 1000 * seconds, wallMillis + 1000 * seconds, byDefault);
             firstDueMillis = expiry == null ? firstDueMillis : Math.min(firstDueMillis, expiry.dueMillis());
-            last = new EntryTags(expiry, new EntryTags.Author(wallMillis, request.token(), request.actor())).encode();
+            last = new EntryTags(expiry, new EntryTags.Author(wallMillis, request.token(), request.actor()), null)
+                    .encode();
             lastRequest = request;
             lastSeconds = seconds;
             wasByDefault = byDefault;

@@ -115,11 +115,11 @@ public record Purged(
                         Notes.haveLastingValue(noted, cellCount) && !Notes.areOfErasedRow(noted, cellCount));
     }
 
-    /** An entry without a row loses its author. A deletion whose row is erased must last, or the next file would bring that back. */
+    /** An entry without a row loses its author and its fingerprint. A deletion whose row is erased must last, or the next file would bring that back. */
     private static Value erased(Table table, Value entry, boolean erasesRow) {
         boolean isDeletion = entry.kind().deletes();
         EntryTags tags = isDeletion || entry.holdsNothing() ? EntryTags.of(entry) : EntryTags.NONE;
-        EntryTags left = isDeletion && !erasesRow ? tags.withoutAuthor() : EntryTags.NONE;
+        EntryTags left = isDeletion && !erasesRow ? tags.onlyExpiry() : EntryTags.NONE;
         return left.equals(tags)
                 ? entry
                 : entry.entry(table.columns().storedCells(), null)

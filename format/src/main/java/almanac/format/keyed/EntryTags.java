@@ -13,15 +13,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * The optional fields of an {@link Entry}. They are those of the key's last edit, and go wherever that edit's version goes. All
  * else carries them as bytes, and a lookup passes over them.
+ *
+ * @param unseenRow of a deletion that followed another edit of its key in one commit: a fingerprint of the row that it deleted, which no
+ *     version has
  */
-public record EntryTags(@Nullable Expiry expiry, @Nullable Author author) {
-    public static final EntryTags NONE = new EntryTags(null, null);
+public record EntryTags(
+        @Nullable Expiry expiry,
+        @Nullable Author author,
+        @Nullable Long unseenRow) {
+    public static final EntryTags NONE = new EntryTags(null, null, null);
+
+    /** From this level on, a deletion may have an unseen row. */
+    public static final int UNSEEN_ROW_LEVEL = 7;
 
     /** The first, so that a search for expiries reads nothing else. */
     private static final int EXPIRY_TAG = 1;
 
     private static final int AUTHOR_TAG = 2;
-    private static final int LAST_TAG = AUTHOR_TAG;
+    private static final int UNSEEN_ROW_TAG = 3;
+    private static final int LAST_TAG = UNSEEN_ROW_TAG;
 
     /**
      * When the key is to be cleared, if it still holds anything then.
@@ -68,11 +78,15 @@ public record EntryTags(@Nullable Expiry expiry, @Nullable Author author) {
     }
 
     public EntryTags withoutExpiry() {
-        return new EntryTags(null, author);
+        return new EntryTags(null, author, unseenRow);
     }
 
-    public EntryTags withoutAuthor() {
-        return new EntryTags(expiry, null);
+    public EntryTags onlyExpiry() {
+        return new EntryTags(expiry, null, null);
+    }
+
+    public EntryTags withUnseenRow(long fingerprint) {
+        return new EntryTags(expiry, author, fingerprint);
     }
 
     /** Empty if there are none. */
@@ -84,6 +98,7 @@ public record EntryTags(@Nullable Expiry expiry, @Nullable Author author) {
         new Tagged()
                 .with(EXPIRY_TAG, expiry, Expiry::encode)
                 .with(AUTHOR_TAG, author, Author::encode)
+                .with(UNSEEN_ROW_TAG, unseenRow, (print, to) -> to.number(print))
                 .encode(out);
         return out.toBytes();
     }
@@ -93,7 +108,10 @@ public record EntryTags(@Nullable Expiry expiry, @Nullable Author author) {
             return NONE;
         }
         Tagged tagged = Tagged.decode(new Decoder(stored), LAST_TAG, "an entry");
-        return new EntryTags(tagged.get(EXPIRY_TAG, Expiry::decode), tagged.get(AUTHOR_TAG, Author::decode));
+        return new EntryTags(
+                tagged.get(EXPIRY_TAG, Expiry::decode),
+                tagged.get(AUTHOR_TAG, Author::decode),
+                tagged.get(UNSEEN_ROW_TAG, Decoder::number));
     }
 
     /** Those of a stored entry. */
