@@ -33,7 +33,11 @@ The fix first failed 2 of 200 seeds of its new story. Both were faults of the mo
 | 771099 | A clash that a replace has left alone, beside a standing merge, remembers the value that it clashed with. The model took the cell that the file had when the column came back |
 
 The seeds are those of the story as it was then, which stopped at the first refused undo. Both passed once the model was mended.
-A fresh seed then showed a third fault of the model. It denied that a file was a repeat if a column had come back since the file's base and any merge had come too. Only keys that such merges name can hide a change, so it now compares just those.
+About 400 more seeds showed three further faults of the model:
+
+- It denied that a file was a repeat if a column had come back since the file's base and any merge had come too. Only keys that such merges name can hide a change.
+- For those keys, it took the column that came back for an empty one at the base.
+- It forgot the value from before if the file that took an edit's value over had left the edit alone, and the value was then saved again.
 
 ## Cost
 

@@ -83,12 +83,17 @@ final class KeyMeeting {
         held.putAll(before.places());
         held.keySet().removeIf(name -> !earlier.containsKey(name) && !later.containsKey(name));
         held.replaceAll((name, place) -> place.leftAlone(inFile(name)));
+        Map<String, Place> met = new TreeMap<>(before.met());
+        held.forEach((name, place) -> {
+            if (!place.has(inFile(name)) || !place.succeeds(met.get(name))) {
+                met.put(name, place);
+            }
+        });
         if (earlier.entrySet().stream().anyMatch(place -> !place.getValue().has(inFile(place.getKey())))) {
             counts.add(Count.KEPT);
         }
         keepRemovedColumns();
-        return before.over(
-                held.isEmpty() ? fileRow : orWhole(fileRow), incoming.columns(), held, before.met(), deletion);
+        return before.over(held.isEmpty() ? fileRow : orWhole(fileRow), incoming.columns(), held, met, deletion);
     }
 
     /** Their edits last as long as their row, but don't keep it from going. */

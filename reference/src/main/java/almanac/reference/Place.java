@@ -52,9 +52,13 @@ public record Place(
 
     /** A value that the last file took over and that was saved again keeps, for its next agreement, what was there before. */
     Place succeeding(@Nullable Place met) {
-        return met != null && met.version != version && met.has(value) && has(previous)
+        return met != null && succeeds(met)
                 ? new Place(value, version, previous, met.before, agreedMillis, clashes, agreed, former, remembers)
                 : this;
+    }
+
+    boolean succeeds(@Nullable Place met) {
+        return met != null && met.version != version && (met.has(value) || met.remembers) && has(previous);
     }
 
     /** Whether a file with this value ends the edit by the rule's first two lines. */

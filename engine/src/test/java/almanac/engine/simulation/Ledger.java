@@ -422,10 +422,14 @@ final class Ledger {
                 ask, opening.order(), table, incoming, present, ids, merging, sizes, base, way(ask, opening, incoming));
         MergeMeeting earlier = new MergeMeeting(atBase, sent.columns(), sent.file()::get, terms);
         Model asSent = sent.withFile(earlier.kept(), earlier::row);
+        // With the cells of the columns that have come back since.
+        Model wasAtBase = !ask.isReplace() || merges == 0
+                ? steps.get(step).table()
+                : at(base).exists() ? columnsAt(lastStepOf(base)).tableWith(present) : previous;
         replaced.differsAsSent = meanwhile
                 .mergedKeys()
                 .anyMatch(key ->
-                        !Objects.equals(asSent.file().get(key), previous.file().get(key)));
+                        !Objects.equals(asSent.file().get(key), wasAtBase.file().get(key)));
         replaced.mayLackItsBase = mayHaveLeftHistory(base);
         replaced.purgedAt = purgedStep <= step ? lastPurged().version() : 0;
         Set<String> leftOut = terms.leftOut(atBase);
@@ -444,15 +448,7 @@ final class Ledger {
         if (ask.isReplace()
                 && !options.reviews()
                 && !Boolean.TRUE.equals(ask.rule().allowLargeChange())
-                && gates.refuseChanges(
-                        (merges > 0 && at(base).exists()
-                                        ? columnsAt(lastStepOf(base)).tableWith(present)
-                                        : merges > 0
-                                                ? previous
-                                                : steps.get(step).table())
-                                .without(leftOut),
-                        renames,
-                        guarded)) {
+                && gates.refuseChanges(wasAtBase.without(leftOut), renames, guarded)) {
             verdict.must().add(ErrorCode.TOO_MANY_CHANGED);
         }
         if (replaced.meeting.mayConflict()) {
