@@ -2,6 +2,7 @@ package almanac.server.s3;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.format.bytes.CorruptFileException;
 import almanac.server.identity.Point;
@@ -17,16 +18,21 @@ import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 import tools.jackson.core.JacksonException;
 
 /** A bucket's mark is one object under the cluster's prefix, which only conditional writes replace. */
 final class BucketMark implements StoreMarks {
     /** No object of the engine has a dot in its name. */
     static final String NAME = "almanac.identity";
+
+    /** What follows an object's name in that of its {@linkplain #requireBeside stamp}. */
+    static final String STAMP = ".mark";
 
     private static final int ATTEMPTS = 5;
 
@@ -37,6 +43,8 @@ final class BucketMark implements StoreMarks {
     private final String key;
     private final String holder;
     private volatile boolean isExpected;
+    /** Whether the last {@link #read} found a mark. If so, no server that lacks it is given one. */
+    private volatile boolean wasFound;
     /** The mark as it was last seen in this node's era. */
     private volatile @Nullable Held own;
 
@@ -51,13 +59,14 @@ final class BucketMark implements StoreMarks {
     public CompletableFuture<List<Testimony>> read() {
         return store.call(NAME, client -> {
             Held held = get(client);
+            wasFound = held != null;
             return List.of(new Testimony(holder, held == null ? null : held.point(), false, null));
         });
     }
 
     @Override
     public CompletableFuture<?> advance(Point point) {
-        return move(point, true);
+        return move(point, !wasFound);
     }
 
     @Override
@@ -69,8 +78,49 @@ final class BucketMark implements StoreMarks {
         isExpected = true;
     }
 
+    boolean isExpected() {
+        return isExpected;
+    }
+
     /**
-     * A server that comes back without its volume takes any put and lacks every object, so a change, a listing or a miss
+     * Fails unless the server that has the mark has this object too, and the mark is of the caller's era. A balancer may send
+     * each request to another server, so one answer must show both. The mark is first copied to a <em>stamp</em> beside the
+     * object, which only its own server can do, and one listing then shows the two. The stamp is deleted with the object.
+     */
+    void requireBeside(S3Client client, String objectKey, Consumer<AwsRequestOverrideConfiguration.Builder> limit) {
+        String stampKey = objectKey + STAMP;
+        try {
+            client.copyObject(copy -> copy.sourceBucket(bucket)
+                    .sourceKey(key)
+                    .destinationBucket(bucket)
+                    .destinationKey(stampKey)
+                    .overrideConfiguration(limit));
+        } catch (NoSuchKeyException _) {
+            throw lost();
+        } catch (S3Exception e) {
+            // SeaweedFS has another answer for a missing source.
+            if (e.statusCode() == 400) {
+                requireStillThere(client, limit);
+            }
+            throw e;
+        }
+        List<S3Object> page = client.listObjectsV2(list -> list.bucket(bucket)
+                        .prefix(objectKey)
+                        .encodingType(EncodingType.URL)
+                        .overrideConfiguration(limit))
+                .contents();
+        S3Object stamp = page.stream()
+                .filter(listed -> listed.key().equals(stampKey))
+                .findAny()
+                .orElse(null);
+        if (stamp == null || page.stream().noneMatch(listed -> listed.key().equals(objectKey))) {
+            throw S3ObjectStore.notArrived(objectKey);
+        }
+        requireOwnEra(client, stamp.eTag());
+    }
+
+    /**
+     * A server that comes back without its volume takes any put and lacks every object, so a deletion, a listing or a miss
      * counts only if the mark is beside it. A caller that never had the mark, such as a recovery, isn't held to that.
      * It must also be of the caller's era, or a group that is cut off would confirm writes beside its successor.
      */
@@ -83,8 +133,12 @@ final class BucketMark implements StoreMarks {
                 requireOwnEra(client, tag);
             }
         } catch (NoSuchKeyException _) {
-            throw ErrorCode.UNAVAILABLE.because(Refusal.ofLostMark(holder).getMessage() + ".");
+            throw lost();
         }
+    }
+
+    private AlmanacException lost() {
+        return ErrorCode.UNAVAILABLE.because(Refusal.ofLostMark(holder).getMessage() + ".");
     }
 
     private void requireOwnEra(S3Client client, @Nullable String tag) {

@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.ResponseInputStream;
@@ -121,27 +122,39 @@ public final class S3ObjectStore implements ClosableObjectStore {
         // Not fromBytes, which copies the array.
         RequestBody body =
                 RequestBody.fromContentProvider(() -> open(content), content.length(), "application/octet-stream");
-        return run(lane, name, client -> {
-            put(client, name, body, limit(lane));
-            mark.requireStillThere(client, limit(lane));
-            requireArrived(client, name, lane);
-        });
+        return run(
+                lane,
+                name,
+                client -> write(() -> {
+                    put(client, name, body, lane);
+                    if (mark.isExpected()) {
+                        mark.requireBeside(client, root + name, limit(lane));
+                    } else {
+                        requireArrived(client, name, lane);
+                    }
+                }));
     }
 
-    /** After the mark, and not beside it: a proxy might switch back from an empty server between two calls that left together. */
     private void requireArrived(S3Client client, String name, Lane lane) {
         try {
             client.headObject(head -> head.bucket(bucket).key(root + name).overrideConfiguration(limit(lane)));
         } catch (NoSuchKeyException _) {
-            throw ErrorCode.UNAVAILABLE.because("S3 confirmed " + name
-                    + ", and then didn't have it; check that the s3_endpoint leads to one server only");
+            throw notArrived(root + name);
         }
     }
 
-    private void put(
-            S3Client client, String name, RequestBody body, Consumer<AwsRequestOverrideConfiguration.Builder> options) {
+    static AlmanacException notArrived(String key) {
+        return ErrorCode.UNAVAILABLE.because("S3 confirmed " + key
+                + ", and then didn't have it; check that the s3_endpoint leads to one server only");
+    }
+
+    private void put(S3Client client, String name, RequestBody body, Lane lane) {
+        client.putObject(put -> put.bucket(bucket).key(root + name).overrideConfiguration(limit(lane)), body);
+    }
+
+    private void write(Runnable requests) {
         try {
-            client.putObject(put -> put.bucket(bucket).key(root + name).overrideConfiguration(options), body);
+            requests.run();
             isDenied = false;
         } catch (S3Exception e) {
             if (isOverQuota(e)) {
@@ -159,7 +172,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
 
     private CompletableFuture<?> probe() {
         return isDenied
-                ? run(Lane.PROMPT, PROBE, client -> put(client, PROBE, RequestBody.empty(), limit(Lane.PROMPT)))
+                ? run(Lane.PROMPT, PROBE, client -> write(() -> put(client, PROBE, RequestBody.empty(), Lane.PROMPT)))
                 : get(ObjectNames.PACKS + "probe", 0, 0, Lane.PROMPT);
     }
 
@@ -229,9 +242,13 @@ public final class S3ObjectStore implements ClosableObjectStore {
         names.forEach(ObjectRules::checkName);
         CompletableFuture<Void> deleted = run(Lane.BULK, "", client -> {
             // On both sides of the mark, since a bucket that is empty for a moment confirms any deletion.
-            delete(client, names);
+            // Stamps first, since nothing would delete one whose object has gone.
+            List<String> withStamps = names.stream()
+                    .flatMap(name -> Stream.of(name + BucketMark.STAMP, name))
+                    .toList();
+            delete(client, withStamps);
             mark.requireStillThere(client, limit(Lane.BULK));
-            delete(client, names);
+            delete(client, withStamps);
             if (names.stream().anyMatch(ObjectNames::isNestedForm) || mayHideSegments) {
                 mayHideSegments = true;
                 deleteHiddenSegments(client);

@@ -1,12 +1,15 @@
 package almanac.server.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Troubles;
 import almanac.reference.KnownBug;
+import almanac.server.identity.History;
+import almanac.server.identity.Point;
 import almanac.server.store.StoreCluster;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -23,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -45,6 +49,7 @@ class BrieflyEmptyBucketTest {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private volatile IntPredicate goesToEmpty = _ -> false;
     private volatile boolean failsFirstRequest;
+    private volatile byte[] markContent = new byte[1];
     private HttpServer server;
     private S3ObjectStore store;
 
@@ -92,7 +97,7 @@ class BrieflyEmptyBucketTest {
         assertThat(store.get("pack/a", 0, 1, ObjectStore.Lane.BULK).join()).hasSize(1);
         store.delete(List.of("pack/a")).join();
 
-        assertThat(bucket).containsExactlyInAnyOrder(BucketMark.NAME, "base/a");
+        assertThat(bucket).containsExactlyInAnyOrder(BucketMark.NAME, "base/a", "base/a" + BucketMark.STAMP);
     }
 
     @ParameterizedTest
@@ -102,15 +107,30 @@ class BrieflyEmptyBucketTest {
         putThatIsConfirmedIsInTheBucket(from, to);
     }
 
+    /** The bits of each number say which requests go to the empty server, in turn as with 5, or in any other way. */
     @Test
-    @KnownBug("try-client-2")
     void balancerThatTakesAnEmptyServerInTurnConfirmsNoPutThere() {
-        requests.set(0);
-        goesToEmpty = number -> number % 2 == 0;
+        for (int ways = 0; ways < 1 << MOST_REQUESTS; ways++) {
+            int toEmpty = ways;
+            String name = "pack/" + ways;
+            requests.set(0);
+            goesToEmpty = number -> (toEmpty >> number & 1) == 1;
 
-        boolean isConfirmed = succeeds(store.put("pack/a", new byte[1], ObjectStore.Lane.BULK));
+            if (succeeds(store.put(name, new byte[1], ObjectStore.Lane.BULK))) {
+                assertThat(bucket).contains(name);
+            }
+        }
+    }
 
-        assertThat(isConfirmed).isEqualTo(bucket.contains("pack/a"));
+    @Test
+    void nodeThatHasReadTheMarkGivesNoneToAnEmptyServer() {
+        Point point = new History().begin(100);
+        markContent = point.toBytes();
+        store.mark().read().join();
+        goesToEmpty = _ -> true;
+
+        assertThatThrownBy(store.mark().advance(point)::join).hasMessageContaining("mark is gone");
+        assertThat(empty).isEmpty();
     }
 
     @ParameterizedTest
@@ -133,6 +153,15 @@ class BrieflyEmptyBucketTest {
         if (succeeds(store.delete(List.of("base/a")))) {
             assertThat(bucket).doesNotContain("base/a");
         }
+    }
+
+    @Test
+    @KnownBug("balancer-misleads-reads-and-deletions")
+    void balancerThatTakesAnEmptyServerInTurnHasNoObjectCalledMissing() {
+        requests.set(0);
+        goesToEmpty = number -> number % 2 == 0;
+
+        succeeds(store.get("base/a", 0, 1, ObjectStore.Lane.BULK));
     }
 
     private void switchOver(int from, int to) {
@@ -164,8 +193,16 @@ class BrieflyEmptyBucketTest {
             }
             switch (exchange.getRequestMethod()) {
                 case "PUT" -> {
-                    objects.add(name);
-                    exchange.sendResponseHeaders(200, -1);
+                    String source = exchange.getRequestHeaders().getFirst("x-amz-copy-source");
+                    if (source == null) {
+                        objects.add(name);
+                        exchange.sendResponseHeaders(200, -1);
+                    } else if (objects.contains(source.replaceFirst("^/?almanac/", ""))) {
+                        objects.add(name);
+                        reply(exchange, 200, "<CopyObjectResult/>");
+                    } else {
+                        reply(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
+                    }
                 }
                 case "HEAD" -> exchange.sendResponseHeaders(objects.contains(name) ? 200 : 404, -1);
                 case "POST" -> {
@@ -174,7 +211,19 @@ class BrieflyEmptyBucketTest {
                 }
                 default -> {
                     if (name.isEmpty()) {
-                        reply(exchange, 200, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>");
+                        String prefix = exchange.getRequestURI().getQuery().replaceFirst(".*prefix=([^&]*).*", "$1");
+                        String keys = objects.stream()
+                                .filter(object -> object.startsWith(prefix))
+                                .sorted()
+                                .map(object -> "<Contents><Key>" + object + "</Key><Size>1</Size></Contents>")
+                                .collect(Collectors.joining());
+                        reply(
+                                exchange,
+                                200,
+                                "<ListBucketResult><IsTruncated>false</IsTruncated>" + keys + "</ListBucketResult>");
+                    } else if (name.equals(BucketMark.NAME) && objects.contains(name)) {
+                        exchange.sendResponseHeaders(200, markContent.length);
+                        exchange.getResponseBody().write(markContent);
                     } else if (objects.contains(name)) {
                         exchange.getResponseHeaders().set("Content-Range", "bytes 0-0/1");
                         reply(exchange, 206, "x");

@@ -139,6 +139,31 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
 
     @Test
+    void stampsShowInNoListingAndGoWithTheirObjects() {
+        Point point = new History().begin(100);
+        try (S3ObjectStore stamped = under("stamped");
+                S3Client client = S3Settings.of(bucket, KEYS).client(1, Duration.ofSeconds(30))) {
+            stamped.mark().advance(point).join();
+            List<String> names = List.of("segment/a", "segment/ax1", "segment/b");
+            names.forEach(name ->
+                    stamped.put(name, new byte[1], ObjectStore.Lane.BULK).join());
+
+            assertThat(stamped.list("segment/", "", 2).join())
+                    .extracting(ObjectStore.Listed::name)
+                    .isEqualTo(names.subList(0, 2));
+            assertThat(stamped.get("segment/a", 1, 0, ObjectStore.Lane.BULK).join())
+                    .isEmpty();
+            stamped.delete(names).join();
+
+            assertThat(client.listObjectsV2(list -> list.bucket("almanac").prefix("stamped/"))
+                            .contents())
+                    .extracting(object -> object.key())
+                    .containsExactly("stamped/" + BucketMark.NAME);
+            assertThat(stamped.mark().read().join().getFirst().seen()).isEqualTo(point);
+        }
+    }
+
+    @Test
     void putIsNotConfirmedByABucketThatHasLostItsMark() {
         Point point = new History().begin(100);
         try (S3ObjectStore emptied = under("emptied");
