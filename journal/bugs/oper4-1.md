@@ -1,7 +1,7 @@
 # A bucket that was empty for a moment confirmed an edit
 
 Names: oper4-1, emptied-bucket-takes-puts, try-client-2
-State: open. It is fixed for a proxy that switches over and back, and not for a balancer that takes two servers in turn
+State: fixed
 
 ## Who found it
 
@@ -17,29 +17,43 @@ A proxy sent a second's requests to an empty S3 server. An edit was confirmed, t
 
 ## Fix
 
-The speed-up and its assumption are gone. A put is followed by a look at the mark, and then by one at its own object.
+The speed-up and its assumption are gone. At first a put was followed by a look at the mark, and then by one at its own object.
 
 | Option | |
 |---|---|
 | The mark after the put, as in 0.3.0 | The put reaches the empty server, and the proxy is back for the look |
 | The mark and the object side by side | The proxy switches back between the two. A busy committer puts 60 packs a second, so some pair would meet that |
-| **The mark, and then the object** | Chosen. Once the mark was seen, the stretch is over, so the object is asked of the real bucket |
+| **The mark, and then the object** | Chosen then. Once the mark was seen, the stretch is over, so the object is asked of the real bucket |
 
 The same mistake was in two more calls. A get that the empty server answered was taken for a lost object, and a deletion that it answered for an erasure. Each is now made again once the mark was seen.
 
-## What is left
+## A balancer that takes servers in turn
 
-A second tester, also a model, put nginx in front of the bucket, with an empty server in its pool. The put, the mark and the object then fall on the empty, the real and the empty one, and the edit is confirmed (try-client-2).
-No sequence of calls can end that: one request must prove both the object and the bucket. One idea that is not tried is to copy a byte of the object into a multipart upload that only the real bucket knows.
+A second tester, also a model, put nginx in front of the bucket, with an empty server in its pool. The put, the mark and the object then fell on the empty, the real and the empty one, and the edit was confirmed (try-client-2).
+No sequence of looks can end that: one answer must show both the object and the bucket.
 
-A listing that falls wholly into a stretch still comes back short. Nothing is deleted for that, and the cleaner's next round lists again.
+| Option | |
+|---|---|
+| Copy the object into a multipart upload that only the real bucket knows | Two calls. But the part would keep purged rows, and the keys would need more rights |
+| Put over a placeholder with `If-Match` | A placeholder under the object's name can be read, and a server may ignore the condition |
+| Confirm nothing for a while after a look has missed the mark | The first stray put misses nothing |
+| **Copy the mark to a stamp beside the object, and list both** | Chosen, and the only one that was run. Only the real server can make the stamp, and the stamp's tag shows the era |
+
+The stamp stays until its object is deleted. Deleting it at once would take a fourth call, and fail a second put of the same name. A release before this one takes stamps for a stranger's keys, so it works beside them, but leaves those of the objects that it deletes.
+One stamp for all packs of a claim would spare most copies, and was not built.
+
+A node that had read the mark could also give one to the empty server as it started. It now makes a mark only if it read none.
+
+Misses, deletions and listings can [still be misled](balancer-misleads-reads-and-deletions.md).
 
 ## Cost
 
-An edit waits for three calls in a row, where it waited for one. A miss takes four calls in place of two, and a deletion three in place of two. 
+An edit waits for three calls in a row, where it waited for one. A miss takes four calls in place of two, and a deletion three in place of two.
+The copy and the listing are each billed as a put, so the calculated bill for 4,000 edits a second rises from $3,400 to $7,100 a month. The bucket holds twice as many keys. The stamps' effect on an edit's time has not been measured.
 
-With calls of 20 ms that is at least 60 ms, where it was 29. One run of `experiments/zones/bucket.py`, on four cores that were shared with other tests, gave medians of 125 to 278 ms, and lost none of 32,942 edits. It had no run of 0.4.0 beside it, so it says little of the cost.
+With calls of 20 ms an edit takes at least 60 ms, where it was 29. One run of `experiments/zones/bucket.py`, on four cores that were shared with other tests, gave medians of 125 to 278 ms, and lost none of 32,942 edits. It had no run of 0.4.0 beside it, so it says little of the cost.
 
 ## Test
 
-`BrieflyEmptyBucketTest` tries each stretch of requests for a put, a get and a deletion. Five of those 30 cases fail on 23e23281. `balancerThatTakesAnEmptyServerInTurnConfirmsNoPutThere` is expected to fail. It replaces `MarkBesidePutTest`, which tested the speed-up.
+`BrieflyEmptyBucketTest` tries each stretch of requests for a put, a get and a deletion. Five of those 30 cases fail on 23e23281. It replaces `MarkBesidePutTest`, which tested the speed-up.
+`balancerThatTakesAnEmptyServerInTurnConfirmsNoPutThere` tries every way of sharing a put's requests between the two servers. It and `nodeThatHasReadTheMarkGivesNoneToAnEmptyServer` fail without the second fix. `S3ObjectStoreTest.stampsShowInNoListingAndGoWithTheirObjects` runs on SeaweedFS.

@@ -11,7 +11,7 @@ A model collected these by reading the journal. Another checked them against the
 
 | Name | What happens | State |
 |---|---|---|
-| [force-without-an-end](force-without-an-end.md) | A force that is used late in its hour gives up writes that were saved after the command | Open |
+| [force-without-an-end](force-without-an-end.md) | A force that is used late in its hour gives up writes that were saved after the command | Open only if the others were out of reach at the command |
 | [force-outlives-its-cause](force-outlives-its-cause.md) | A mark that can't be deleted counts again after a restart | Open |
 | [folder-tags](folder-tags.md) | After a force, a former store folder that has seen the lost swaps is accepted | Open |
 | [Old merges](../testing-of-0.4.0-rules.md) | Two merges that 0.3.0 left open have no order. A replace overwrites 0.3.0's merges uncounted | Open, since 0.3.0 stored neither fact |

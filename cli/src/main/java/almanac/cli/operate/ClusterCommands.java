@@ -229,7 +229,10 @@ public final class ClusterCommands {
                 Admission.force(cluster.folderOf(node).resolve("store"));
                 return "From its next start, " + node.id() + " counts as holding its share of the objects." + LAPSE;
             }
-            PointerService.force(cluster, node);
+            if (!PointerService.force(cluster, node)) {
+                return "The other pointer nodes are working, so " + node.id() + " is not forced. Just start it."
+                        + " Should they be lost, run this command then.";
+            }
             return "At its next start, " + node.id() + " goes ahead with a majority of the pointer nodes." + LAPSE
                     + " Then revoke again any token that was revoked lately, and run `almanac token resume`.";
         }

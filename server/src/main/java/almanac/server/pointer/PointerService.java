@@ -18,15 +18,18 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The pointer role of a node: one member of the Raft group that holds the compare-and-swap map. */
 public final class PointerService implements Reconciler.Group, AutoCloseable {
     private static final String RATIS_LEVEL = "org.slf4j.simpleLogger.log.org.apache.ratis";
+    private static final long REPORT_MILLIS = 3000;
 
     static {
         // Ratis logs each retry to an absent peer. The member's own log and status say what matters.
@@ -134,12 +137,34 @@ public final class PointerService implements Reconciler.Group, AutoCloseable {
     /**
      * Lets this stopped node's next start, within an hour, go ahead with a majority of the members in place of all. Swaps that only the
      * absent members hold are lost, which can happen only if a present member's disk is also old or empty.
+     *
+     * @return false, and it is not forced, if the others are working. They would go on to save writes that nobody meant to give up
      */
-    public static void force(ClusterConfig cluster, NodeConfig node) {
+    public static boolean force(ClusterConfig cluster, NodeConfig node) {
         try {
+            if (isGroupWorking(cluster)) {
+                disk(cluster, node).endForce();
+                return false;
+            }
             disk(cluster, node).markForced();
+            return true;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean isGroupWorking(ClusterConfig cluster) {
+        try (MemberCalls calls = new MemberCalls(PeerNetwork.forOperator(cluster))) {
+            List<Report> reports = cluster.with(Role.POINTER).stream()
+                    .map(member -> calls.tell(member, Wire.REPORT, MemberCalls.EMPTY, REPORT_MILLIS)
+                            .thenApply(bytes -> Stream.of(Report.read(bytes)))
+                            .exceptionally(_ -> Stream.empty()))
+                    .toList()
+                    .stream()
+                    .flatMap(CompletableFuture::join)
+                    .toList();
+            return reports.stream()
+                    .anyMatch(report -> report.leads() && new Census(report, reports, List.of()).hasQuorum(report));
         }
     }
 

@@ -322,12 +322,33 @@ class PointerChangesTest {
     }
 
     @Test
+    void memberIsForcedOnlyOnceTheOthersNoLongerWork() throws IOException {
+        try (PointerGroup group = PointerGroup.steady(folder, Map.of())) {
+            int leader = group.leader();
+            int stopped = (leader + 1) % 3;
+            MemberDisk disk = new MemberDisk(group.folder(stopped).resolve("pointer"));
+            group.stop(stopped);
+            disk.markForced();
+
+            await("the command sees the others work", () -> !PointerService.force(group.cluster, group.node(stopped)));
+            assertThat(disk.isForced()).isFalse();
+
+            group.stop((leader + 2) % 3);
+            assertThat(PointerService.force(group.cluster, group.node(stopped))).isTrue();
+            assertThat(disk.isForced()).isTrue();
+        }
+    }
+
+    @Test
     @KnownBug("force-without-an-end")
     void forceThatWasNotUsedGivesUpNoWriteThatTheGroupSavedAfterIt() throws Exception {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
             group.put("key", "kept");
             group.stop(2);
+            group.crash(0, 1);
             PointerService.force(group.cluster, group.node(2));
+            group.start(0, 1);
+            group.awaitReady();
             group.put("later", "kept");
             group.stop(0, 1);
             group.wipe(1);

@@ -77,8 +77,8 @@ class PointerDiskErrorTest {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
                 MemberProcesses members = new MemberProcesses(group, "-XX:TieredStopAtLevel=1")) {
             group.stop(0);
-            PointerService.force(group.cluster, group.node(0));
             MemberDisk disk = new MemberDisk(group.folder(0).resolve("pointer"));
+            disk.markForced();
             assertThat(disk.isForced()).isTrue();
 
             members.startWithAFullDisk(0);
