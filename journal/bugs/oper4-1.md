@@ -49,7 +49,7 @@ Misses, deletions and listings can [still be misled](balancer-misleads-reads-and
 ## Cost
 
 An edit waits for three calls in a row, where it waited for one. A miss takes four calls in place of two, and a deletion three in place of two.
-The copy and the listing are each billed as a put, so the calculated bill for 4,000 edits a second rises from $3,400 to $7,100 a month. The bucket holds twice as many keys. The stamps' effect on an edit's time has not been measured.
+The copy and the listing are each billed as a put, so the calculated bill for 4,000 edits a second rises from $3,400 to $7,100 a month. The bucket holds twice as many keys. On SeaweedFS, on an overloaded machine, one run each gave a lone edit a median of 82 ms without stamps and 95 ms with them. That is rough, and Amazon was not tried.
 
 With calls of 20 ms an edit takes at least 60 ms, where it was 29. One run of `experiments/zones/bucket.py`, on four cores that were shared with other tests, gave medians of 125 to 278 ms, and lost none of 32,942 edits. It had no run of 0.4.0 beside it, so it says little of the cost.
 
