@@ -48,11 +48,10 @@ The script of java4-4 still says WRONG, because a forced start now suspends its 
 
 ## Tests that ask less than they might
 
-- The simulation takes from the product's own record whether a merge is unrecorded. The checker accepts a refused undo after overlapping merges at level 7 too, since it doesn't know the level.
-- The model copies the product's rule for [a carried cell](bugs/carried-cell-outlasts-its-merge.md), so it expects that open bug's rows.
+- The checker accepts a refused undo after overlapping merges at level 7 too, since it doesn't know the level.
 - The rules on IP ranges are in no model.
 - `ParquetTest`'s expected failure on the spelling of numbers became a test of Almanac's own spelling, and `PlainLinesTest` asks for fewer shortcuts where padding is checked.
-- `FoldsTest.uploadThatHoldsRowNumbersWinsTheRace` was changed after it failed. An upload that committed 3 ms later had its differences merged into one that was too small to fold. It now demands that no fold stays due, and then makes one due.
+- `FoldsTest.uploadThatHoldsRowNumbersWinsTheRace` was changed after it failed. It demands again that the fold is made without another write. It allows only the upload's own removal to be left on top, which a fold that began again before that commit can't include. The first explanation, that the differences were merged into one too small to fold, was wrong.
 - `FaultRunTest` failed once beside other runs on four cores: a node stayed unsafe to stop, as it held a table's only copy. That is not traced. It passed in CI.
 
 ## Leads that nobody has tried

@@ -11,7 +11,6 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
 import almanac.engine.core.Role;
 import almanac.engine.port.Body;
-import almanac.engine.protocol.DifferenceRoom;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.cells.Keys;
 import almanac.format.rows.RowSet;
@@ -131,15 +130,10 @@ class FoldsTest {
             UploadResult result = scene.call(
                     engine -> engine.builder().parts().commitAndWait(TABLE, new Caller("", "commit"), id, 1));
             assertThat(result.changes()).isEqualTo(new FileChanges(0, 0, 1));
-            // Its differences may first be merged into one that is too small to fold.
             scene.cluster.within(
-                    30_000,
-                    "no fold is due",
-                    () -> !DifferenceRoom.of(layer(scene), scene.cluster.settings.sizes())
-                            .isFoldDue());
-            change(scene, ROWS, 2);
-            change(scene, ROWS, 3);
-            awaitFold(scene);
+                    30_000, "the fold", () -> !layer(scene).rowSet().equals(first));
+            // A fold that began again before the upload's commit leaves that removal on top.
+            assertThat(layer(scene).differences()).allMatch(run -> run.inserts().rows() == 0);
             scene.settle();
         });
     }

@@ -17,6 +17,7 @@ import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.MergedRows;
 import almanac.format.cells.ColumnChange;
 import almanac.format.snapshot.Trail;
+import almanac.reference.KnownBug;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.util.List;
@@ -405,6 +406,44 @@ class MergeOmissionsTest {
             scene.replace("", "id,price", "jug,13");
             assertThat(scene.rows()).containsExactly("jug,9");
         });
+    }
+
+    @Test
+    @KnownBug("try-merges-2")
+    void norDoTheyOnceTheRestoreIsTakenBackAndMadeAgain() {
+        play(RECORDED, scene -> {
+            long merged = mergeAndGiveTheNameToATableWithoutHours(scene);
+            long restored = scene.restore(merged);
+            scene.restore(restored - 1);
+            scene.restore(restored);
+            scene.replace("", "id,price", "jug,13");
+            assertThat(scene.rows()).containsExactly("jug,9");
+        });
+    }
+
+    @Test
+    @KnownBug("try-merges-2")
+    void norDoTheyOnceTheDropHasLeftTheHistory() {
+        Scene.withLateUndos(false, scene -> {
+            scene.auditor.stop();
+            long merged = mergeAndGiveTheNameToATableWithoutHours(scene);
+            scene.patch("jug", "price=8");
+            scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS + 3000);
+            scene.restore(merged);
+            scene.replace("", "id,price", "jug,13");
+            assertThat(scene.rows()).containsExactly("jug,9");
+        });
+    }
+
+    /** Returns the merge's version. The other table has its usual hours again. */
+    private static long mergeAndGiveTheNameToATableWithoutHours(Scene scene) {
+        scene.replace("", "id,price", "jug,12");
+        long version = scene.replace(MERGE, "id,price", "jug,9").version();
+        scene.drop();
+        scene.replace("", "id,price", "jug,12");
+        setMergeHours(scene, 0);
+        setMergeHours(scene, 12);
+        return version;
     }
 
     @ParameterizedTest
