@@ -154,6 +154,17 @@ final class Dormancy {
         return true;
     }
 
+    /** Waits until the shelf has checked what it inherited, and gives the dormant copies whose bytes it has lost. */
+    List<TableName> awaitLost() {
+        Set<Long> slots = scheduler.await(disk.shelf().lost());
+        return slots.isEmpty()
+                ? List.of()
+                : sleepers.entrySet().stream()
+                        .filter(sleeper -> slots.contains(sleeper.getValue().slot()))
+                        .map(sleeper -> TableName.parse(sleeper.getKey()))
+                        .toList();
+    }
+
     /** After the first loads, which it would only hold up. */
     void keepReserve() {
         new Reserve(shelving, files, copies).start();

@@ -161,6 +161,8 @@ final class Follower {
         dormancy.lookAgain();
         wakeOnceSettled(restless.soon());
         phase = Phase.WOKEN;
+        // Such a wake fails, and loads the copy from the store, which may be down by the time that somebody asks.
+        wakeOnceSettled(dormancy.awaitLost());
     }
 
     private void wakeOnceSettled(List<TableName> names) {

@@ -1,10 +1,11 @@
 package almanac.engine.port;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Keeps any number of small things on a node's disk, at no cost to its heap but a number each. They outlast the process, but nothing is
- * synced: a power cut may lose one, or bring back one that was erased. Any thread. */
+/** Keeps any number of small things on a node's disk, at no cost to its heap but a number each. They outlast the process, but a
+ * power cut may lose one, or bring back one that was erased. Any thread. */
 public interface Shelf {
     /** The most that one thing may have. */
     int MAX_BYTES = 2 << 20;
@@ -16,6 +17,12 @@ public interface Shelf {
 
     /** The next few of the things that an earlier process left, and none once all are given. All must be asked for before the first put. */
     CompletableFuture<List<Kept>> inherit();
+
+    /**
+     * The slots of the inherited things whose rest is lost. That is known some time after all were given. Such a slot may have been erased
+     * since, and be another thing's.
+     */
+    CompletableFuture<Set<Long>> lost();
 
     /** Gives the slots, in order. If it fails, nothing is kept. */
     CompletableFuture<long[]> put(List<byte[]> things);

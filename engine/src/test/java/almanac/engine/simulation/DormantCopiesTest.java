@@ -13,7 +13,6 @@ import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.task.Tasks;
 import almanac.format.cells.Keys;
-import almanac.reference.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -199,7 +198,6 @@ class DormantCopiesTest {
     }
 
     @Test
-    @KnownBug("test-core-3")
     void copyOfWhichAPowerCutLeftOnlyTheLabelIsLoadedWhileTheStoreIsUp() {
         Scene.small(scene -> {
             Machine node = withDormantCopy(scene);

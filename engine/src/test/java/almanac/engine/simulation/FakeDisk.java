@@ -254,6 +254,11 @@ final class FakeDisk implements MappedFiles {
             }
 
             @Override
+            public CompletableFuture<Set<Long>> lost() {
+                return life.compute(() -> Set.copyOf(lostSlots));
+            }
+
+            @Override
             public CompletableFuture<byte[]> read(long slot) {
                 return life.compute(() -> {
                     byte[] thing = shelved.get(slot);

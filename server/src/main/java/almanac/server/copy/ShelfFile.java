@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +89,12 @@ final class ShelfFile implements Shelf {
         return Threads.submit(threads, this::readOn);
     }
 
+    /** None, since it reads each thing whole as it inherits it. */
+    @Override
+    public CompletableFuture<Set<Long>> lost() {
+        return CompletableFuture.completedFuture(Set.of());
+    }
+
     @Override
     public CompletableFuture<long[]> put(List<byte[]> things) {
         use();
@@ -108,6 +115,18 @@ final class ShelfFile implements Shelf {
                 return slots.stream().mapToLong(ShelfSlot::number).toArray();
             } catch (IOException e) {
                 slots.forEach(this::wipe);
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    /** Completes once all that was put before outlasts a power cut. */
+    CompletableFuture<?> sync() {
+        return Threads.submit(threads, () -> {
+            try {
+                file().force(false);
+                return true;
+            } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         });

@@ -9,10 +9,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -20,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps large things apart, each with a label that has its slot and its head. A start reads only the labels and the small things, so it
- * takes no longer for more bytes. The large ones are gone through afterwards, since a power cut may have left any of them without its
- * label, or the reverse. See journal/dormant-copies.md.
+ * takes no longer for more bytes. A large one is synced before its label is written. They are gone through afterwards all the same,
+ * since a power cut may leave one without its label, or undo the erasing of a label alone. See journal/dormant-copies.md.
  */
 final class SplitShelf implements Shelf {
     private static final Logger LOG = LoggerFactory.getLogger(SplitShelf.class);
@@ -54,6 +56,8 @@ final class SplitShelf implements Shelf {
     /** Inherited labels whose things haven't been seen, by their large slots. Those slots may be other things', and mustn't be erased for them. */
     private final Map<Long, Label> unproven = new ConcurrentHashMap<>();
 
+    private final CompletableFuture<Set<Long>> lost = new CompletableFuture<>();
+
     SplitShelf(Path folder, CopyDisk disk) {
         small = new ShelfFile(folder.resolve("shelf"), disk);
         labels = new ShelfFile(folder.resolve("shelf-labels"), disk);
@@ -70,6 +74,11 @@ final class SplitShelf implements Shelf {
         large.use();
         return small.inherit()
                 .thenCompose(some -> some.isEmpty() ? inheritLabels() : CompletableFuture.completedFuture(some));
+    }
+
+    @Override
+    public CompletableFuture<Set<Long>> lost() {
+        return lost;
     }
 
     @Override
@@ -130,9 +139,10 @@ final class SplitShelf implements Shelf {
                 .thenCompose(slots -> erasingOnFailure(
                         large,
                         slots,
-                        labels.put(IntStream.range(0, slots.length)
-                                .mapToObj(index -> Label.bytesFor(things.get(index), slots[index]))
-                                .toList())));
+                        large.sync()
+                                .thenCompose(_ -> labels.put(IntStream.range(0, slots.length)
+                                        .mapToObj(index -> Label.bytesFor(things.get(index), slots[index]))
+                                        .toList()))));
     }
 
     private static <T> CompletableFuture<T> erasingOnFailure(ShelfFile file, long[] slots, CompletableFuture<T> next) {
@@ -179,6 +189,8 @@ final class SplitShelf implements Shelf {
             }
         } catch (CompletionException e) {
             LOG.warn("Some idle tables of the last process can't be erased until the next start: {}", e.getMessage());
+        } finally {
+            lost.complete(unproven.values().stream().map(Label::slot).collect(Collectors.toSet()));
         }
     }
 

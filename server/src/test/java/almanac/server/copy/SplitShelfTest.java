@@ -42,6 +42,7 @@ class SplitShelfTest {
         Shelf next = shelf(folder);
         List<Shelf.Kept> kept = inheritAll(next);
         assertThat(kept).hasSize(200);
+        assertThat(next.lost().join()).isEmpty();
         kept.addAll(putMore(next));
         kept.forEach(one -> assertThat(take(next, one.slot()).join()).isEqualTo(wholeOf(one)));
         awaitZeros();
@@ -56,6 +57,7 @@ class SplitShelfTest {
         List<Shelf.Kept> kept = inheritAll(next);
 
         assertThat(kept).map(this::wholeOf).containsExactlyElementsOf(byHead.values());
+        assertThat(next.lost().join()).containsExactly(kept.getFirst().slot());
         assertThatThrownBy(take(next, kept.getFirst().slot())::join).hasCauseInstanceOf(CorruptFileException.class);
     }
 
