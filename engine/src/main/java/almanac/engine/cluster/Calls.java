@@ -131,6 +131,20 @@ public final class Calls {
         return send(node, new Encoder(), call, timeoutMillis);
     }
 
+    /**
+     * As {@link #send}, with a second try in what is left of the time, for a call that changes nothing. A machine that loses power closes no
+     * connection, so the first call after its return fails, however much later that is.
+     */
+    public <R> CompletableFuture<R> sendWithSecondTry(String node, Call<R> call, long timeoutMillis) {
+        long endMillis = scheduler.monotonicMillis() + timeoutMillis;
+        return send(node, call, timeoutMillis).exceptionallyCompose(failure -> {
+            long leftMillis = endMillis - scheduler.monotonicMillis();
+            return leftMillis > 0 && !node.equals(self)
+                    ? send(node, call, leftMillis)
+                    : CompletableFuture.failedFuture(failure);
+        });
+    }
+
     /** As {@link #send}, by way of a third node. */
     <R> CompletableFuture<R> sendThrough(String way, String node, Call<R> call, long timeoutMillis) {
         return send(way, new Encoder().text(ONWARD).text(node).number(timeoutMillis), call, timeoutMillis);

@@ -229,7 +229,8 @@ final class NodeStatus {
         ClusterConfig cluster = roster.current();
         Map<String, CompletableFuture<Answer>> asked = new LinkedHashMap<>();
         cluster.nodes()
-                .forEach(node -> asked.put(node.id(), engine.node().calls().send(node.id(), new Ask(), ASK_MILLIS)));
+                .forEach(node -> asked.put(
+                        node.id(), engine.node().calls().sendWithSecondTry(node.id(), new Ask(), ASK_MILLIS)));
         Map<String, Report> reports = new HashMap<>();
         List<Wait> waits = new ArrayList<>();
         asked.forEach((id, answer) -> {
