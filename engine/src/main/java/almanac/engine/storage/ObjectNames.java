@@ -113,6 +113,11 @@ public final class ObjectNames {
                 && (sequence(name) & DIFFERENCE_BIT) != 0;
     }
 
+    /** Whether it is a file of a run that no upload has brought. Edits may be waiting for it. */
+    public static boolean isRunOfEdits(String name) {
+        return name.startsWith(RUNS) && !isDifference(name);
+    }
+
     private static String[] partsOf(String name) {
         return name.replace(FORM, '/').split("/");
     }

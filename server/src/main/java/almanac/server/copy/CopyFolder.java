@@ -22,6 +22,7 @@ import almanac.server.compress.Unpacker;
 import almanac.server.copy.Mappings.Offer;
 import almanac.server.disk.ObjectRules;
 import almanac.server.disk.PageCache;
+import almanac.server.disk.Threads;
 import almanac.server.store.Neighbours;
 import almanac.server.store.Trash;
 import java.io.IOException;
@@ -93,6 +94,9 @@ public final class CopyFolder implements MappedFiles {
     /** Edits and small uploads wait for keyed files, and a large index takes all the other threads for seconds. */
     private final FairPool keyedDownloads;
 
+    /** A table's edits stand still while its copy lacks a run, so these threads give way to no compiler and no upload. */
+    private final FairPool runDownloads;
+
     private final Mappings mappings;
     private final Offers offers;
     private final ScheduledExecutorService upkeep = Executors.newSingleThreadScheduledExecutor(
@@ -155,8 +159,9 @@ public final class CopyFolder implements MappedFiles {
         this.store = store;
         this.neighbours = neighbours;
         this.shared = new SharedWork(isOnThisHost);
-        this.downloads = new FairPool("copy-download", threads);
-        this.keyedDownloads = new FairPool("copy-keyed", threads);
+        this.downloads = new FairPool(threads, Threads.yielding("copy-download"));
+        this.keyedDownloads = new FairPool(threads, Threads.yielding("copy-keyed"));
+        this.runDownloads = new FairPool(threads, Threads.bulk("copy-runs"));
         upkeep.scheduleWithFixedDelay(packed::dropOld, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -168,7 +173,8 @@ public final class CopyFolder implements MappedFiles {
 
     @Override
     public CompletableFuture<KeyedFile> open(FileRef file, Route route) {
-        return load(nameOf(file), keyedDownloads.of(address(file).owner()), path -> {
+        FairPool pool = ObjectNames.isRunOfEdits(nameOf(file)) ? runDownloads : keyedDownloads;
+        return load(nameOf(file), pool.of(address(file).owner()), path -> {
             Offer offer = (store.compresses() && address(file).kind() == Address.Kind.BASE)
                             || ObjectNames.isDifference(nameOf(file))
                     ? Offer.COMPRESSED

@@ -1,6 +1,5 @@
 package almanac.server.copy;
 
-import almanac.server.disk.Threads;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 
 /** A pool of threads on which owners take turns, so that a small upload's file doesn't wait behind a large one's. */
 final class FairPool {
@@ -16,8 +16,8 @@ final class FairPool {
 
     private final Deque<Runnable> urgent = new ArrayDeque<>();
 
-    FairPool(String name, int threadCount) {
-        threads = Executors.newFixedThreadPool(threadCount, Threads.yielding(name));
+    FairPool(int threadCount, ThreadFactory factory) {
+        threads = Executors.newFixedThreadPool(threadCount, factory);
     }
 
     Executor of(long owner) {

@@ -5,6 +5,7 @@ import almanac.engine.admit.FairQueue;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.StoreEpoch;
 import almanac.engine.port.StoreNodes;
+import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.BufferList;
 import almanac.server.config.ClusterConfig;
 import almanac.server.disk.ObjectRules;
@@ -51,6 +52,9 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
 
     private final ExecutorService sealers = Threads.pool(4, Threads.bulk("store-seal"));
     private final ExecutorService streams = Threads.pool(16, Threads.yielding("store-stream"));
+
+    /** Edits wait for runs, so these threads don't give way. */
+    private final ExecutorService runStreams = Threads.pool(8, Threads.bulk("store-runs"));
 
     public ReplicatedObjectStore(ClusterConfig cluster, PeerNetwork network) {
         this(cluster, network, "");
@@ -205,7 +209,7 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
         ObjectRules.checkRange(name, 0, length);
         return onceNear(
                 name,
-                () -> Threads.submit(streams, () -> {
+                () -> Threads.submit(ObjectNames.isRunOfEdits(name) ? runStreams : streams, () -> {
                     streamFromAny(name, length, sink);
                     return null;
                 }));
@@ -263,6 +267,7 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
         lines().forEach(Line::close);
         sealers.shutdown();
         streams.shutdown();
+        runStreams.shutdown();
         PeerNetwork.close(promptLoops);
         PeerNetwork.close(bulkLoops);
     }
