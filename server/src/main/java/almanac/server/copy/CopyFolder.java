@@ -49,7 +49,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Downloads large files into one folder, verifies them and maps them. Nothing is synced: a file that a crash leaves torn
+ * Downloads large files into one folder, verifies them and maps them. Nothing waits for a sync: a file that a crash leaves torn
  * fails a check at the next start or at a read, and is fetched again.
  */
 public final class CopyFolder implements MappedFiles {
@@ -102,6 +102,9 @@ public final class CopyFolder implements MappedFiles {
     private final ScheduledExecutorService upkeep = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("copy-upkeep").factory());
 
+    private final BackgroundDisk background = new BackgroundDisk();
+
+    private volatile boolean syncsRows;
     private volatile BooleanSupplier hangs = () -> false;
     private volatile long failedAtNanos = System.nanoTime() - DOUBT_NANOS;
 
@@ -277,6 +280,24 @@ public final class CopyFolder implements MappedFiles {
     @Override
     public boolean isSound() {
         return System.nanoTime() - failedAtNanos >= DOUBT_NANOS && !hangs.getAsBoolean();
+    }
+
+    /** Reads an earlier process's files into the system's cache while they all fit, until each is opened. The node has no map yet. */
+    public void readInherited() {
+        if (!disk.isInMemory()) {
+            // After the first look at the free memory.
+            upkeep.execute(() -> inherited.stream()
+                    .filter(path -> !Trash.holds(path))
+                    .forEach(path -> background.readAhead(path, () -> inherited.contains(path) && !memory.isScarce())));
+        }
+    }
+
+    /**
+     * From now on, syncs each new file of rows in the background. The system leaves them in memory for half a minute, and a power cut in that
+     * time costs a download and an index of the whole table. It is for a disk on which no edit waits.
+     */
+    public void syncNewRows() {
+        syncsRows = !disk.isInMemory();
     }
 
     /** Work that meets a hung disk never reports a failure, so something else must tell of it. */
@@ -476,7 +497,11 @@ public final class CopyFolder implements MappedFiles {
         if (kind == Address.Kind.BASE && memory.goesPastTheCache(Files.size(path))) {
             PageCache.forget(path, 0);
         }
-        return mappings.map(path, offer, !scarce, verify);
+        MemorySegment bytes = mappings.map(path, offer, !scarce, verify);
+        if (syncsRows && kind == Address.Kind.BASE) {
+            var _ = background.sync(path);
+        }
+        return bytes;
     }
 
     private @Nullable MemorySegment keptMade(Path path, Offer offer, Consumer<MemorySegment> verifyContent)

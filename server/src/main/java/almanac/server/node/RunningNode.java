@@ -218,6 +218,14 @@ public final class RunningNode implements AutoCloseable {
                                         16))),
                 Trash.bytesPerSecond(cluster),
                 scheduler.troubles());
+        if (self.has(Role.SERVE)) {
+            disk.readInherited();
+            if (cluster.nodes().stream()
+                    .noneMatch(node ->
+                            node.host().equals(self.host()) && (node.has(Role.STORE) || node.has(Role.POINTER)))) {
+                disk.syncNewRows();
+            }
+        }
         ParallelRowParser parser = null;
         if (self.has(Role.BUILD)) {
             // Beside lookups, more only fill the machine. See journal/intake.md.
