@@ -1,7 +1,7 @@
 # A revoked manager's tokens went on working
 
 Names: tokens-outlast-their-manager
-State: open. It is fixed but for the tokens of a manager that was revoked with `keep_issued`
+State: fixed
 
 ## Who found it
 
@@ -45,4 +45,7 @@ Three in `RevocationsTest`, one each in `RightsTest` and the browser, the simula
 
 ## After its testing
 
-A tester, which is a model, showed that `--leaked-since` misses the tokens of such a manager (try-backups-1). `LeakedAdminToken` takes its suspects from the list of tokens, which leaves out ended ones. A cure is to revoke also each token that was itself made since then by a manager that is not listed. No test shows this yet.
+A tester, which is a model, showed that `--leaked-since` missed the tokens of a manager that was revoked with `keep_issued` (try-backups-1). `LeakedAdminToken` took its suspects from the list of tokens, which leaves out ended ones.
+
+Another model fixed that. Once the admin's tokens are revoked, the command lists the tokens again, and revokes each that was made since the leak by a manager that is not listed. A single list would not do, since a manager could make a token and revoke itself between two pages.
+No list tells when a revoked manager was made. So the cost is that one from before the leak loses the tokens that it made after it. The test in `RotationTest` now has both kinds of manager, and failed without the fix.

@@ -108,15 +108,22 @@ class RotationTest {
             begun.putPart(1, Csv.of("k,v\na,late\n"));
 
             Token earlier = oldAdmin.createToken("acme", Token.Access.MANAGE);
-            Instant leaked = Instant.parse(oldAdmin.allTokens(Paging.FIRST)
-                            .items()
-                            .getFirst()
-                            .created()
-                            .orElseThrow())
+            Token former = oldAdmin.createToken("acme", Token.Access.MANAGE);
+            Token ofFormer = Almanac.connect(urls, former.secret()).createToken("acme", Token.Access.READ);
+            oldAdmin.revokeTokenKeepingIssued("acme", former.id());
+            Instant leaked = oldAdmin.allTokens(Paging.FIRST)
+                    .all()
+                    .map(token -> Instant.parse(token.created().orElseThrow()))
+                    .max(Instant::compareTo)
+                    .orElseThrow()
                     .plusMillis(1);
             Token ofEarlier = Almanac.connect(urls, earlier.secret()).createToken("acme", Token.Access.READ);
             Token manager = oldAdmin.createToken("acme", Token.Access.MANAGE);
+            Token retired = oldAdmin.createToken("acme", Token.Access.MANAGE);
+            Token ofRetired = Almanac.connect(urls, retired.secret()).createToken("acme", Token.Access.WRITE);
+            oldAdmin.revokeTokenKeepingIssued("acme", retired.id());
             List<Token> later = List.of(
+                    ofRetired,
                     manager,
                     Almanac.connect(urls, manager.secret()).createToken("acme", Token.Access.WRITE),
                     oldAdmin.createReadAllToken());
@@ -127,7 +134,7 @@ class RotationTest {
                     .allSatisfy(token -> assertThatThrownBy(
                                     Almanac.connect(urls, token.secret()).table("acme/prices")::info)
                             .hasMessageContaining("unknown, revoked or expired"));
-            assertThat(List.of(earlier, ofEarlier))
+            assertThat(List.of(earlier, ofEarlier, ofFormer))
                     .allMatch(token -> Almanac.connect(urls, token.secret())
                                     .table("acme/prices")
                                     .info()
