@@ -26,7 +26,7 @@ final class Absences {
     /** The first may have begun before the last node was back. */
     private static final int PASSES_AFTER = 2;
 
-    private static final long MOST_LAG_MILLIS = 60_000;
+    private static final long MOST_EXTRA_LAG_MILLIS = 60_000;
     private static final long ASK_MILLIS = 5000;
     private static final int NODES_AT_ONCE = 64;
 
@@ -103,7 +103,8 @@ final class Absences {
             return false;
         }
         CompletableFuture<Boolean> isLevel = stores.repairLagMillis(members.stores())
-                .handle((millis, failure) -> failure == null && millis < MOST_LAG_MILLIS);
+                .handle((millis, failure) ->
+                        failure == null && millis < stores.usualLagMillis() + MOST_EXTRA_LAG_MILLIS);
         return node.scheduler().awaitDone(isLevel, ASK_MILLIS) && node.await(isLevel);
     }
 }

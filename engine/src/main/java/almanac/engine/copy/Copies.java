@@ -157,6 +157,7 @@ public final class Copies {
     /** The tables whose copies have yet to take their last purge. One that failed to load anything has nothing to erase. */
     List<String> unerased() {
         if (!readiness.hasDeletedLeftovers()) {
+            readiness.noteWaitingErasure();
             throw ErrorCode.UNAVAILABLE.because("The folder of " + self + " still has files of its last run.");
         }
         return follower.behind().stream()

@@ -13,6 +13,7 @@ final class Readiness {
     private volatile boolean settled;
     private Set<TableName> required = Set.of();
     private volatile boolean hasDeletedLeftovers;
+    private boolean isErasureWaiting;
 
     Readiness(MappedFiles disk) {
         this.disk = disk;
@@ -28,6 +29,11 @@ final class Readiness {
 
     boolean hasDeletedLeftovers() {
         return hasDeletedLeftovers;
+    }
+
+    /** The files of the last run may hold purged rows, so they are no longer kept for a copy that fails to load. Tasks only. */
+    void noteWaitingErasure() {
+        isErasureWaiting = true;
     }
 
     /** These must be awake. Any other that is on its way back from the shelf counts as loaded, as it did while it was dormant. */
@@ -53,7 +59,7 @@ final class Readiness {
         if (!hasDeletedLeftovers
                 && hasClaimedFiles
                 && empty.stream().allMatch(copy -> copy.setback != null)
-                && (empty.isEmpty() || behind.stream().anyMatch(Copy::outgrewDisk))) {
+                && (empty.isEmpty() || isErasureWaiting || behind.stream().anyMatch(Copy::outgrewDisk))) {
             hasDeletedLeftovers = true;
             disk.deleteLeftovers();
         }

@@ -54,4 +54,7 @@ public interface StoreNodes {
      * UNAVAILABLE} unless all the {@linkplain StoreEpoch#sources sources} refuse the puts of earlier epochs.
      */
     CompletableFuture<Long> repairLagMillis(StoreEpoch epoch);
+
+    /** What that lag reaches between two repairs, while nothing holds them up. */
+    long usualLagMillis();
 }

@@ -42,6 +42,12 @@ final class FakeStoreNodes {
     /** Machines that reach only each other. */
     final Set<String> cutOff = new TreeSet<>();
 
+    /** What a node's lag is just after a repair, as with a long {@code store_repair_millis}. */
+    long usualLagMillis;
+
+    /** Nodes that have no room for what they lack. */
+    final Set<String> stuck = new TreeSet<>();
+
     FakeStoreNodes(World world) {
         this.world = world;
     }
@@ -74,7 +80,7 @@ final class FakeStoreNodes {
     }
 
     private void catchUp(String id, Store store) {
-        if (!store.isUp()) {
+        if (!store.isUp() || stuck.contains(id)) {
             return;
         }
         StoreEpoch epoch = epochOf(store.machine);
@@ -93,7 +99,7 @@ final class FakeStoreNodes {
         store.reconciled |= reachesItsPeers;
         if (store.reconciled && epoch.sources().stream().allMatch(peer -> reaches(id, peer))) {
             store.levelList = epoch.list();
-            store.levelAsOfMillis = world.nowMillis();
+            store.levelAsOfMillis = world.nowMillis() - usualLagMillis;
         }
         if (epoch.isSettled() && epoch.ids().contains(id)) {
             store.objects.removeIf(name -> holders(epoch.list(), name).stream()
@@ -183,6 +189,11 @@ final class FakeStoreNodes {
         @Override
         public StoreNodes nodes() {
             return this;
+        }
+
+        @Override
+        public long usualLagMillis() {
+            return usualLagMillis;
         }
 
         @Override

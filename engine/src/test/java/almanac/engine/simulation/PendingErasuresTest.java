@@ -111,6 +111,31 @@ class PendingErasuresTest {
         });
     }
 
+    @Test
+    void copyThatFailsToLoadAfterARestartKeepsNoPurgedRowsOnItsNode() {
+        Scene.large(scene -> {
+            scene.auditor.stop();
+            scene.replace("", withPins(200, "1"));
+            scene.send(scene.upload(OTHER, "", Scene.file(200, "1")));
+            scene.outside.sleep(5000);
+            Machine serving = scene.cluster.machine("serve-1");
+            assertThat(hasTheSecret(serving)).isTrue();
+            serving.crash();
+            ColumnChangesTest.change(scene, new ColumnChange(List.of(), List.of("pin"), List.of()));
+            purge(scene, TABLE);
+
+            serving.start();
+            serving.disk.breakDown();
+
+            awaitDone(scene);
+            assertThat(hasTheSecret(serving)).isFalse();
+        });
+    }
+
+    private static boolean hasTheSecret(Machine machine) {
+        return machine.files.values().stream().anyMatch(file -> new String(file, ISO_8859_1).contains("secret"));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"all", "feed", "files"})
     void remoteZoneKeepsItPendingUntilItsCopiesHaveTakenThePurge(String lost) {

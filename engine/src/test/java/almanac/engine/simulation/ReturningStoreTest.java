@@ -9,9 +9,12 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.Settings;
 import almanac.engine.members.Policy;
 import almanac.engine.port.ObjectStore;
+import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +52,37 @@ class ReturningStoreTest {
             assertThat(holding(scene)).isEmpty();
             fleet.pass(2 * HISTORY_MILLIS);
             assertThat(scene.cluster.pointers.names(Erasure.FAMILY)).isEmpty();
+        });
+    }
+
+    @Test
+    void erasureEndsThoughTheStoreNodesRepairSeldom() {
+        assertErasureEndsIf(stores -> stores.usualLagMillis = 90_000);
+    }
+
+    @Test
+    @KnownBug("try-backups-3")
+    void erasureEndsThoughAStoreNodeHasNoRoomForRepairs() {
+        assertErasureEndsIf(stores -> stores.stuck.add("store-3"));
+    }
+
+    private static void assertErasureEndsIf(Consumer<FakeStoreNodes> trouble) {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            Fleet fleet = new Fleet(
+                    scene,
+                    new Policy(0, Fleet.REPLACE_AFTER_MILLIS),
+                    List.of("pointer-1", "store-1", "store-2", "store-3"));
+            scene.replace("", "id,a", "k,plain", "other,secret");
+            scene.delete("other");
+            trouble.accept(fleet.stores);
+            fleet.pass(90_000);
+
+            scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+            fleet.pass(300_000);
+
+            assertThat(holding(scene)).isEmpty();
+            assertThat(isDone(scene)).isTrue();
         });
     }
 

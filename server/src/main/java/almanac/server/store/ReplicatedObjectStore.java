@@ -44,6 +44,7 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     private final RangeReads bulkReads;
 
     private final NearReplicas near;
+    private final long usualLagMillis;
 
     private final FairQueue largePuts;
 
@@ -64,6 +65,8 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     public ReplicatedObjectStore(ClusterConfig cluster, PeerNetwork network, String zone) {
         int transferLoops = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
         placement = new Placement(cluster, null, zone);
+        StoreSettings settings = StoreSettings.of(cluster);
+        usualLagMillis = settings.settleMillis() + settings.repairMillis();
         promptLoops = PeerNetwork.eventLoops(2);
         bulkLoops = PeerNetwork.bulkEventLoops(transferLoops + 1);
         promptPuts = new Line(promptLoops, Lane.PROMPT, network);
@@ -247,6 +250,11 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     public CompletableFuture<Long> repairLagMillis(StoreEpoch epoch) {
         return CompletableFuture.completedFuture(epoch)
                 .thenCompose(new Broadcasts(bulkCalls, placement)::repairLagMillis);
+    }
+
+    @Override
+    public long usualLagMillis() {
+        return usualLagMillis;
     }
 
     /** True while every object still has a majority of holders with room. */

@@ -97,7 +97,7 @@ public final class StoreService implements AutoCloseable {
 
         PeerCopies copies = new PeerCopies(objects, reads, repairs);
         deletions = new PeerDeletions(folder, node.id(), objects, repairs, branch);
-        peers = new StorePeers(cluster, node.id(), repairs, copies, deletions, 2 * settings.repairMillis());
+        peers = new StorePeers(cluster, node.id(), repairs, copies, deletions, settings.settleMillis());
         Supplier<List<Replica>> others =
                 () -> peers.followers().map(PeerFollower::peer).toList();
         Replica.watch(others, probes);

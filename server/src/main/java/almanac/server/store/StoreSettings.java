@@ -16,6 +16,11 @@ record StoreSettings(
         long repairMillis,
         long deletedBytesPerSecond) {
 
+    /** How long a put gets to arrive at a node by itself, before that copies it from a peer. */
+    long settleMillis() {
+        return 2 * repairMillis;
+    }
+
     static StoreSettings of(ClusterConfig cluster) {
         // Store nodes on one host are taken to share a disk.
         long neighbours = cluster.with(Role.STORE).stream()
