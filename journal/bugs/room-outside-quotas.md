@@ -1,7 +1,7 @@
 # A tenant could take room that no quota counted
 
 Names: room-outside-quotas, dropped-pointers-fill-nodes
-State: open. It is fixed from level 7 but for requests' outcomes and aborted builds, and the fix refuses too much
+State: open. It is fixed from level 7 but for requests' outcomes, aborted builds, and what frequent replaces leave in packs
 
 ## Who found it
 
@@ -73,4 +73,16 @@ Their limits are the same. `mergesThatChangeNoSizeLeaveRoomForNightlyFiles` is u
 
 ## After its testing
 
-A tester, which is a model, showed that the fix counts each replace of a small table as a leftover (try-backups-2). With a quota of 4 MB, the 577th replace of a table of 44 KB in a day got 507, and no route shows that count. `Leftovers.displaced` exempts only files that are objects of their own, and a small table's lies in a pack. No test shows this yet.
+A tester, which is a model, showed that the fix counted each replace of a small table as a leftover (try-backups-2). With a quota of 4 MB, the 577th replace of a table of 44 KB in a day got 507. `Leftovers.displaced` exempted only files that are objects of their own, and a small table's lies in a pack.
+
+Another model had a replace count nothing that it displaces, as the manual promises. To exempt only packed data files would have left the same refusal for a table with differences or many edits.
+So those bytes are unbounded again, as in 0.4.0. They can't be deleted early, since they share their objects with other tables' history, and any bound on them refuses a sync that runs often enough.
+`frequentReplacesOfASmallTableStopNoUpload` failed without the fix, and `earlierFilesOfASmallTableTakeOnlyAFewTimesTheQuota` is an expected failure.
+
+That model also tightened the three changed tests.
+
+- `recordOfMergesIsBoundedThoughItOutlastsTheHistory` checks again that files end the count. The next one lets merges go on, and one after the stamps' time brings it to zero.
+- `filesThatMergesHaveWrittenAnewAreRefusedOrCounted` checks a bound after each merge too. That is twice the final one, since the rows are also there as they were sent.
+- `listsOfDryRunsAreRefusedOrCounted` checks that its measure finds the lists. Its first measure, which has the outcomes too, is back as the expected failure `outcomesOfDryRunsAreRefusedOrCountedToo`.
+
+The last two also require that some requests pass, and that the quota refuses the others.

@@ -1,6 +1,5 @@
 package almanac.engine.tenant;
 
-import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
@@ -21,18 +20,14 @@ public final class Leftovers {
 
     private Leftovers() {}
 
-    /** The bytes that a new base leaves to the history. */
+    /** The bytes that a new base leaves to the history. The table that a whole file replaces doesn't count, wherever it is stored. */
     public static long displaced(Base before, Base after) {
-        if (after.lineage().purges() != before.lineage().purges()) {
+        if (after.lineage().purges() != before.lineage().purges()
+                || after.lineage().tenure().version()
+                        != before.lineage().tenure().version()) {
             return 0;
         }
         List<FileRef> gone = without(before.files(), after.files());
-        if (after.lineage().tenure().version() != before.lineage().tenure().version()) {
-            // Its data files are an earlier file, which has a bound of its own.
-            return bytesOf(gone.stream()
-                    .filter(file -> !(file.address() instanceof Address.Stored at && at.kind() == Address.Kind.BASE))
-                    .toList());
-        }
         // Of the inputs of a compaction, the history keeps only what the output lacks.
         boolean isCompaction = after.version() == before.version() && after.foldedAt() <= before.foldedAt();
         return Math.max(0, bytesOf(gone) - (isCompaction ? bytesOf(without(after.files(), before.files())) : 0));

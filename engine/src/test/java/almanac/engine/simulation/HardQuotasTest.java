@@ -9,6 +9,7 @@ import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Transaction;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
@@ -27,12 +28,15 @@ import almanac.engine.tenant.Room;
 import almanac.format.cells.ColumnChange;
 import almanac.format.cells.Rename;
 import almanac.format.snapshot.Table;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +44,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HardQuotasTest {
+    private static final int LOW_QUOTA = 10_000;
+
     @Test
     void uploadsThatRunAtOnceStayWithinTheQuotaOfTables() {
         Scene.small(scene -> {
@@ -264,6 +270,44 @@ class HardQuotasTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void frequentReplacesOfASmallTableStopNoUpload(boolean changesAllRows) {
+        withLowBounds(scene -> {
+            replaceOften(scene, changesAllRows);
+
+            scene.send(scene.upload(named(1), "", Scene.file(1, "1")));
+            scene.send(scene.upload(TABLE, "mode=merge", Scene.file(1, "2")));
+        });
+    }
+
+    @Test
+    @KnownBug("room-outside-quotas")
+    void earlierFilesOfASmallTableTakeOnlyAFewTimesTheQuota() {
+        withLowBounds(scene -> {
+            replaceOften(scene, true);
+            scene.outside.sleep(60_000);
+
+            assertThat(storedBytes(scene, "")).isLessThan(10 * LOW_QUOTA);
+        });
+    }
+
+    private static void withLowBounds(Consumer<Scene> script) {
+        Settings.Sizes sizes =
+                new Settings.Sizes(256 << 10, 128 << 10, 1 << 20, 1 << 20, LOW_QUOTA, 1 << 20, 1 << 20, 20);
+        Scene.play(86_400_000, sizes, 1000, script);
+    }
+
+    private static void replaceOften(Scene scene, boolean changesAllRows) {
+        scene.auditor.stop();
+        limit(scene, Limit.STORAGE_BYTES, LOW_QUOTA);
+        for (int round = 0; round < 60; round++) {
+            String[] file = Scene.file(200, changesAllRows ? "v" + round : "v");
+            file[1] = "k0," + round;
+            scene.replace("", file);
+        }
+    }
+
     @Test
     void recordOfMergesIsBoundedThoughItOutlastsTheHistory() {
         Scene.large(scene -> {
@@ -288,6 +332,17 @@ class HardQuotasTest {
                     .isLessThan(scene.call(engine -> engine.quotas().storageBytes(TABLE)));
             scene.outside.sleep(4 * Scene.SHORT_HISTORY_MILLIS);
             assertRefused(ErrorCode.STORAGE_FULL, () -> removeAbsentKeys.accept(100));
+
+            // The next file ends the trail. The stamps last until a file comes after their hours and the merges'
+            // retries.
+            scene.replace("", Scene.file(40, "1"));
+            removeAbsentKeys.accept(101);
+            scene.passHours(60);
+            scene.outside.sleep(4 * Scene.SHORT_HISTORY_MILLIS);
+            assertThat(usage(scene).leftoverBytes()).isPositive();
+            scene.replace("", Scene.file(40, "2"));
+            scene.outside.sleep(4 * Scene.SHORT_HISTORY_MILLIS);
+            assertThat(usage(scene).leftoverBytes()).isZero();
         });
     }
 
@@ -346,38 +401,60 @@ class HardQuotasTest {
             long quota = 2 * usage(scene).bytes();
             limit(scene, Limit.STORAGE_BYTES, quota);
 
+            int saved = 0;
             for (int merge = 1; merge < 20; merge++) {
-                scene.outside.awaitDone(
-                        scene.start(scene.upload(TABLE, "mode=merge", Scene.file(40, Integer.toString(merge % 10)))),
-                        10_000);
+                saved += isLetIn(scene, "mode=merge", Integer.toString(merge % 10)) ? 1 : 0;
+                // Until the cleaner's next round, each merge's rows are also there as they were sent.
+                assertThat(storedBytes(scene, "base/")).isLessThan(usage(scene).bytes() + 2 * 4 * quota);
             }
-
-            // The rows as they were sent go in the cleaner's next round.
             scene.outside.sleep(60_000);
 
-            assertThat(storedBytes(scene, "base/")).isLessThan(usage(scene).bytes() + 4 * quota);
+            assertThat(saved).isBetween(2, 18);
+            assertThat(storedBytes(scene, "base/"))
+                    .isBetween(quota, usage(scene).bytes() + 4 * quota - 1);
         });
     }
 
     @Test
     void listsOfDryRunsAreRefusedOrCounted() {
+        assertDryRunsAreBoundedIn(HardQuotasTest::bytesOfUploadsRuns);
+    }
+
+    @Test
+    @KnownBug("room-outside-quotas")
+    void outcomesOfDryRunsAreRefusedOrCountedToo() {
+        assertDryRunsAreBoundedIn(scene -> storedBytes(scene, "run/"));
+    }
+
+    private static void assertDryRunsAreBoundedIn(ToLongFunction<Scene> storedBytes) {
         Scene.largeForADay(scene -> {
             scene.replace("", Scene.file(40, "0"));
             scene.replace("", Scene.file(40, "1"));
             long quota = 2 * usage(scene).bytes();
             limit(scene, Limit.STORAGE_BYTES, quota);
-            long before = bytesOfUploadsRuns(scene);
+            long before = storedBytes.applyAsLong(scene);
 
-            for (int run = 1; run < 20; run++) {
-                scene.outside.awaitDone(
-                        scene.start(scene.upload(TABLE, "mode=edits&base=1&dry_run=true", Scene.file(40, "1"))),
-                        10_000);
-            }
+            long answered = IntStream.range(1, 20)
+                    .filter(_ -> isLetIn(scene, "mode=edits&base=1&dry_run=true", "1"))
+                    .count();
             scene.outside.sleep(60_000);
 
-            assertThat(bytesOfUploadsRuns(scene) - before)
-                    .isLessThan(usage(scene).bytes() + 4 * quota);
+            assertThat(answered).isBetween(2L, 18L);
+            // They are refused only past three times the quota, so less would mean that the measure misses the lists.
+            assertThat(storedBytes.applyAsLong(scene) - before)
+                    .isBetween(3 * quota, usage(scene).bytes() + 4 * quota - 1);
         });
+    }
+
+    /** False if the quota refuses that file of 40 rows. */
+    private static boolean isLetIn(Scene scene, String options, String value) {
+        try {
+            scene.send(scene.upload(TABLE, options, Scene.file(40, value)));
+            return true;
+        } catch (AlmanacException refusal) {
+            assertThat(refusal.code()).isEqualTo(ErrorCode.STORAGE_FULL);
+            return false;
+        }
     }
 
     /** A claim is numbered by its revision. Claims own the runs of outcomes, to which even a refused request adds. */
