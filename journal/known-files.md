@@ -15,7 +15,7 @@ A file that is older than `merge_hours` looks as new as its upload ([audit-1](bu
 | No file agrees with an edit that has been exported | The edits of a table that anybody follows by exports would never settle |
 | The rows come in the table's own order | It would also find changed exports. But a source that was once filled from an export keeps that order for good, and a spreadsheet's sort loses it |
 | The digest of the first MiB | A large table's export may begin just as its source's file does |
-| The digest of the whole file | Chosen |
+| The digest of the whole file | Chosen. [A file that is cut into parts](bugs/try-stores-2.md) is known by the sum of its rows' text |
 
 The builder hashes an export as it sends it, and enters it in the map's `exports/` before the reply ends. An upload with that digest meets the edits as nobody, and with hours that never pass.
 The table's outcomes could hold any number of digests. But each export would then be a commit that needs room in the store, and would be forgotten after two days.

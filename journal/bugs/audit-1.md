@@ -35,5 +35,5 @@ A replace of a table with many merges takes about a tenth longer, and a third if
 
 ## After its testing
 
-A tester, which is a model, showed that a prefix was first taken to be as old as its oldest part. One part that was never rewritten then made every later merge stand for good (try-stores-3). It is now as old as its newest part, so an old part can again overwrite a merge of its own keys. That mend has no test of its own.
-It also showed that a change of `merge_hours`, or a purge, ends an export's protection (try-stores-4). That is open.
+A tester, which is a model, showed that a prefix was first taken to be as old as its oldest part. One part that was never rewritten then made every later merge stand for good (try-stores-3). It is now as old as its newest part, so an old part can again overwrite a merge of its own keys. `SyncTest.prefixIsAsOldAsItsNewestPart` fails if the oldest part counts.
+It also showed that [a change of `merge_hours`, or a purge, ended an export's protection](try-stores-4.md), and that [a node of 0.4.0 refused the age](try-stores-1.md).

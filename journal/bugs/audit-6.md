@@ -35,4 +35,4 @@ An export is hashed, and takes a barrier and a swap before its end. An exported 
 
 The last seven histories of `rule-cases.json`, and `OldFilesTest`. Its `exportThatWasChangedIsNoAgreement` is expected to fail.
 
-A tester, which is a model, showed that `almanac upload` cuts a plain CSV file of over 32 MiB into such parts itself, so an unchanged export of that size is not recognised (try-stores-2).
+Testers later found exports that went unrecognised: [large ones](try-stores-2.md), and [those from before a purge](try-stores-4.md).

@@ -64,7 +64,7 @@ final class Delivery {
     void bindBase(Stamp stamp) {
         FirstReading first = new FirstReading(table, stamp);
         // The question comes first, since to ask it while there is no table is what leaves the answer.
-        boolean precedesTable = merges && note.knowsNothingOf(stamp) && first.foundNoTable() && note.hasTable();
+        boolean precedesTable = note.knowsNothingOf(stamp) && first.foundNoTable() && note.hasTable();
         firstSeenAt = note.keepBase(stamp, precedesTable ? first.base() : seenAt, !precedesTable);
     }
 

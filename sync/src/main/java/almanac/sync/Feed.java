@@ -46,6 +46,9 @@ final class Feed {
     private final String address;
     private @Nullable Refusal refusal;
 
+    /** False for the rest of a pass once a node of release 0.4.0, which knows no ages, has refused its condition. */
+    private boolean tellsAge;
+
     Feed(Source source, Origin origin, Table table, Spool spool, Labels labels) {
         this.source = source;
         this.origin = origin;
@@ -60,6 +63,7 @@ final class Feed {
     }
 
     Pass pass(Watch watch) throws InterruptedException {
+        tellsAge = true;
         for (int tries = 1; ; tries++) {
             try (Spool.Batch files = spool.new Batch()) {
                 return attempt(watch, files);
@@ -135,7 +139,7 @@ final class Feed {
                 note.keepSent(found.stamp());
                 return nothingNew();
             }
-            UploadResult result = delivery.send(found, found.stamp().newTag(address), age);
+            UploadResult result = delivery.send(found, found.stamp().newTag(address), tellsAge ? age : Duration.ZERO);
             return ended(Result.UPLOADED, describe(result));
         } catch (RefusedException e) {
             if (isLasting(e)) {
@@ -143,8 +147,12 @@ final class Feed {
                 return ended(Result.FAILED, refusal.message);
             }
             if (LOST_RACES.contains(e.code())
-                    && !e.code().equals("source_changed")
                     && new Note(table, address).condition().equals(note.condition())) {
+                if (e.code().equals("source_changed")) {
+                    // The note is the same, so it was the age that didn't match.
+                    tellsAge = false;
+                    throw e;
+                }
                 // No other sync has won. A new try would hide that the file goes over a person's.
                 if (!delivery.isOvertaken(e)) {
                     return ended(Result.FAILED, messageOf(e));

@@ -3,12 +3,14 @@ package almanac.cli.api;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.Installation;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.reference.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,44 @@ class OldFilesTest extends ApiContract {
 
         assertHas(replace("overwrite_merges=true", nightly("12.50")).ok(), "{'clashes':1,'settled_edits':0}");
         assertThat(rows()).contains("jug,9.99");
+    }
+
+    @Test
+    void exportThatTheCommandCutsIntoPartsIsRecognisedEachTime(@TempDir Path home) throws Exception {
+        // Large enough for the table to know its last file by a digest.
+        String filler = IntStream.range(0, 5000)
+                .mapToObj(row -> "wide" + row + "," + "x".repeat(1000) + "\n")
+                .collect(joining());
+        replace("", nightly("12.00") + filler).ok();
+        correct("9.99");
+        Files.writeString(home.resolve("export.csv"), export());
+        awaitLapseOf("sku,price\nk7,7\n", nightly("12.00") + filler);
+        Map<String, String> variables = Map.of("ALMANAC_URL", http.node().toString(), "ALMANAC_TOKEN", http.token());
+        Installation almanac = Installation.in(home);
+        String upload = "upload " + tenantName + "/prices export.csv --part-size 1";
+
+        almanac.ok(variables, upload);
+        assertHas(http.get(table + "/rows/k7").ok().required("row"), "{'price':'7'}");
+        almanac.ok(variables, upload + " --overwrite-merges");
+        almanac.ok(variables, upload);
+
+        assertHas(replace("", nightly("12.50") + filler).ok(), "{'clashes':1,'settled_edits':0}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void exportIsRecognisedAfterAChangeOfMergeHoursOrAPurge(boolean purges) throws Exception {
+        correct("9.99");
+        String export = export();
+        awaitLapseOf("sku,price\nk7,7\n", nightly("12.00"));
+        if (purges) {
+            http.post(table + "/purge", "").ok();
+        } else {
+            http.patch(table, "{'merge_hours':48}").ok();
+        }
+
+        assertHas(replace("", export).ok(), "{'kept_merged_rows':1,'overwritten_merged_rows':0}");
+        assertHas(replace("", nightly("12.50")).ok(), "{'clashes':1,'settled_edits':0,'overwritten_merged_rows':1}");
     }
 
     @Test

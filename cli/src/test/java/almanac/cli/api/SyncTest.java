@@ -40,6 +40,7 @@ import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -321,6 +322,28 @@ class SyncTest extends ApiContract {
 
     @Test
     @KnownBug("sync-without-a-table-keeps-no-base")
+    void fileThatWasReadADayBeforeItsTableWasSeenIsNotMergedOverLaterMerges() {
+        publish(B);
+        failAfter(MERGES, () -> mergeRow("a,9"));
+        // As if the cluster had forgotten the keys of that pass.
+        connectThrough(query -> query, key -> key.replace("sync-", "later-"));
+        sync(url(), MERGES).once();
+        assertThat(rows()).contains("a,9");
+    }
+
+    @Test
+    void fileThatWasReadBeforeItsTableWasMadeOverwritesNoLaterFile() {
+        publish(B);
+        failAfter(() -> replace("", C).ok());
+        assertThat(pass(url())).isEqualTo(Result.FAILED);
+        assertThat(passes.getLast().message()).contains("almanac upload");
+        assertHolds(C);
+
+        publish(A);
+        assertNextPassLeaves("a,1", "b,1");
+    }
+
+    @Test
     void fileThatWasReadBeforeItsTableWasMadeOverwritesNoLaterMerge() {
         String overwrites = ",'options':{'overwrite_merges':true}";
         publish(B);
@@ -639,13 +662,45 @@ class SyncTest extends ApiContract {
     }
 
     @Test
-    void fileKeepsTheMergesThatFollowedItsWritingAfterTheirHours() throws Exception {
+    void fileWithAnAgeIsLoadedByACommitterThatKnowsNoAges() {
         loadAThenPublish(B);
-        validators = Map.of(
-                "Last-Modified",
-                DateTimeFormatter.RFC_1123_DATE_TIME.format(
-                        ZonedDateTime.now(ZoneOffset.UTC).minusHours(1)));
+        dateAnHourBack();
+        // Release 0.4.0 doesn't take such a condition for a sync's, and neither does this one once the word is another.
+        connectThrough(query -> query.replace("age%3D", "unknown%3D"), key -> key);
+
+        assertNextPassLeaves("a,2", "b,2");
+    }
+
+    @Test
+    void prefixIsAsOldAsItsNewestPart(@TempDir Path folder) throws Exception {
+        try (S3Server s3 = S3Server.start(folder)) {
+            bucket = s3.client();
+            String prefix = "s3://exports/prices/";
+            s3.put("prices/part-0.csv", "sku,price\na,1\n");
+            s3.put("prices/part-1.csv", "sku,price\nb,1\n");
+            s3.put("prices/_SUCCESS", "1");
+            assertThat(pass(prefix)).isEqualTo(Result.UPLOADED);
+            // A listing's times are whole seconds, and must tell the merge from the parts on either side of it.
+            Thread.sleep(2000);
+            awaitLapseOf("sku,price\nb,9\n", A);
+            Thread.sleep(2000);
+            s3.put("prices/part-1.csv", "sku,price\nb,2\n");
+            s3.put("prices/_SUCCESS", "2");
+
+            assertThat(pass(prefix)).isEqualTo(Result.UPLOADED);
+            assertThat(rows()).containsExactly("a,1", "b,2");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fileKeepsTheMergesThatFollowedItsWritingAfterTheirHours(boolean areHoursChanged) throws Exception {
+        loadAThenPublish(B);
+        dateAnHourBack();
         awaitLapseOf("sku,price\na,9\n", B);
+        if (areHoursChanged) {
+            http.patch(table, "{'merge_hours':48}").ok();
+        }
 
         assertThat(pass(url())).isEqualTo(Result.UPLOADED);
         assertThat(rows()).containsExactly("a,9", "b,2");
@@ -837,6 +892,41 @@ class SyncTest extends ApiContract {
                 exchange.getResponseBody().flush();
             }
         }
+    }
+
+    private void dateAnHourBack() {
+        validators = Map.of(
+                "Last-Modified",
+                DateTimeFormatter.RFC_1123_DATE_TIME.format(
+                        ZonedDateTime.now(ZoneOffset.UTC).minusHours(1)));
+    }
+
+    /** Has later passes reach the cluster through the web server, which changes their queries and idempotency keys. */
+    private void connectThrough(UnaryOperator<String> query, UnaryOperator<String> key) {
+        web.createContext("/v1/", exchange -> {
+            try (exchange) {
+                Map<String, String> headers = new HashMap<>();
+                exchange.getRequestHeaders().forEach((name, values) -> {
+                    if (name.equalsIgnoreCase("Idempotency-Key")) {
+                        headers.put(name, key.apply(values.getFirst()));
+                    }
+                });
+                Http.Reply reply = new Http(http.node(), http.token(), headers)
+                        .send(
+                                exchange.getRequestMethod(),
+                                query.apply(exchange.getRequestURI().toString()),
+                                exchange.getRequestBody().readAllBytes());
+                reply.headers().map().forEach((name, values) -> {
+                    if (name.startsWith("almanac-") || name.equals("content-type")) {
+                        exchange.getResponseHeaders().put(name, values);
+                    }
+                });
+                exchange.sendResponseHeaders(reply.status(), 0);
+                exchange.getResponseBody().write(reply.text().getBytes(UTF_8));
+            }
+        });
+        almanac.close();
+        almanac = Almanac.connect("http://127.0.0.1:" + web.getAddress().getPort(), http.token());
     }
 
     private void loadAThenPublish(String file) {

@@ -2,7 +2,6 @@ package almanac.engine.commit;
 
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Erasure;
-import almanac.engine.catalog.Exports;
 import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.ErrorCode;
@@ -136,7 +135,6 @@ public final class PurgeOperations {
         Versioned<Erasure> earlier =
                 node.catalog().read(Erasure.FAMILY, draft.name().toString());
         draft.transaction()
-                .delete(Exports.FAMILY, draft.name().toString())
                 .replace(
                         earlier,
                         new Erasure(draft.tag(), draft.revision(), spared, ownersOf(before, earlier.value()), false));

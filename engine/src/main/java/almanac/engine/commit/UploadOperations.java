@@ -244,9 +244,11 @@ final class UploadOperations {
         if (origin == null || at == null) {
             return upload.startingFrom(null);
         }
-        long writtenMillis = at.millis() - asked.options().ruleOptions().ageMillis();
-        long lapsedMillis =
-                table.standing().lapsedAt(writtenMillis, upload.policy().effectiveMergeHours());
+        long lapsedMillis = table.standing()
+                .lapsedFor(
+                        asked.options().ruleOptions().ageMillis(),
+                        at.millis(),
+                        upload.policy().effectiveMergeHours());
         return upload.startingFrom(origin.opened(new Origin.Opening(version, table.version()), at, lapsedMillis));
     }
 

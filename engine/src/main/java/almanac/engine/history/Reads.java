@@ -10,6 +10,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
+import almanac.engine.port.RowBytes;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Permits;
 import almanac.format.cells.Schema;
@@ -317,26 +318,23 @@ public final class Reads {
         return exported;
     }
 
-    /** Has the table recognise a file with that digest as its export. It must come before the export's end is sent. */
-    public void noteExport(TableName name, Table exported, String digest) {
+    /** Has the table recognise a file with that digest, or parts with those rows, as its export. It must come before the export's end is sent. */
+    public void noteExport(TableName name, Table exported, String digest, @Nullable RowBytes rows) {
         if (Level.of(node.catalog()) < Exports.LEVEL) {
             return;
         }
         exportNotes.get(Math.floorMod(name.hashCode(), exportNotes.size())).with(() -> {
-            saveExport(name, exported, digest);
+            saveExport(name, exported, digest, rows);
             return true;
         });
     }
 
-    private void saveExport(TableName name, Table exported, String digest) {
+    private void saveExport(TableName name, Table exported, String digest, @Nullable RowBytes rows) {
         node.catalog().update(transaction -> {
             Versioned<Exports> record = node.catalog().read(Exports.FAMILY, name.toString());
             Exports before = Objects.requireNonNullElse(record.value(), Exports.NONE);
-            Exports after = before.and(digest, exported.standing().lastMillis());
-            Table now = node.table(name);
-            if (!after.equals(before)
-                    && now.exists()
-                    && now.lineage().purgedAt() <= exported.lineage().purgedAt()) {
+            Exports after = before.and(digest, rows, exported.standing().lastMillis());
+            if (!after.equals(before) && node.table(name).exists()) {
                 transaction.replace(record, after);
             }
         });

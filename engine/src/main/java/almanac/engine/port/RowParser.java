@@ -94,17 +94,33 @@ public interface RowParser {
      * @param head the same hash of their first {@link #HEAD_BYTES}. Null in a part that an earlier release saved
      * @param endsInsideLine whether the file has no final line break, as one that was cut mostly hasn't
      * @param skipped null in a part that an earlier release saved
+     * @param rows null unless it was cut from a longer file
      */
     record Totals(
             long bytes,
             String digest,
             @Nullable String head,
             boolean endsInsideLine,
-            SkippedLines.@Nullable OfPart skipped) {
+            SkippedLines.@Nullable OfPart skipped,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            RowBytes rows) {
         public static final int HEAD_BYTES = 1 << 20;
 
         public Totals with(SkippedLines.OfPart lines) {
-            return new Totals(bytes, digest, head, endsInsideLine, lines);
+            return new Totals(bytes, digest, head, endsInsideLine, lines, rows);
+        }
+
+        public Totals withRows(@Nullable RowBytes sum) {
+            return new Totals(bytes, digest, head, endsInsideLine, skipped, sum);
+        }
+
+        /** Of the file that these parts were cut from, in order. Null unless all of them tell. */
+        public static @Nullable RowBytes rowsIn(List<Totals> parts) {
+            List<RowBytes> told = parts.stream()
+                    .flatMap(part -> Stream.ofNullable(part.rows()))
+                    .toList();
+            return told.size() < parts.size() ? null : told.stream().reduce(RowBytes.NONE, RowBytes::then);
         }
 
         /** Of an upload's parts, in order. Null unless all of them tell. */

@@ -407,14 +407,16 @@ public record Upload(
                 settleMillis == 0 ? 0 : Math.round(settleMillis + now.doubtMillis()),
                 now.millis() + now.doubtMillis(),
                 request.sender());
-        return origin != null && origin.isExport() ? terms.settlingNothing() : terms;
+        return isExport() ? terms.settlingNothing() : terms;
+    }
+
+    public boolean isExport() {
+        return origin != null && origin.isExport();
     }
 
     /** Once its file is known to be that export of the table. The merges that came after the export are newer than it. */
-    public Upload ofExport(Exports.Export export, Table current) {
-        long lapsedMillis = policy.effectiveMergeHours() == 0
-                ? Long.MAX_VALUE
-                : Math.max(export.mergedMillis(), current.standing().lapsedMillis());
+    public Upload ofExport(Exports.Export export) {
+        long lapsedMillis = policy.effectiveMergeHours() == 0 ? Long.MAX_VALUE : export.mergedMillis();
         return origin == null ? this : startingFrom(origin.ofExport(lapsedMillis));
     }
 

@@ -13,6 +13,7 @@ import almanac.engine.build.RowFileJoiner;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Staging;
 import almanac.engine.build.Workshop;
+import almanac.engine.catalog.Exports;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.ColumnRules;
 import almanac.engine.core.Limits;
@@ -133,8 +134,14 @@ final class Receiver {
             if (repeated != null && upload.savesParts() && repeated.length() > Part.INLINE_BYTES) {
                 repeated = objects.save(Address.Kind.PART, repeated);
             }
+            RowParser.Totals totals = node.await(reading.end());
             Received received = new Received(
-                    saved, rows, lines, node.await(reading.end()), repeated, LastFiles.fingerprint(intake.dialect()));
+                    saved,
+                    rows,
+                    lines,
+                    upload.level() < Exports.LEVEL ? totals.withRows(null) : totals,
+                    repeated,
+                    LastFiles.fingerprint(intake.dialect()));
             if (getsRecord) {
                 partRecords.expect(upload.table().tenant(), received);
             }

@@ -18,6 +18,8 @@ import almanac.engine.core.Problem;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.PointerStore;
+import almanac.engine.port.RowBytes;
+import almanac.engine.port.RowParser;
 import almanac.engine.protocol.ChangedExport;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Origin;
@@ -50,6 +52,7 @@ import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -221,21 +224,29 @@ final class UploadWorkflow {
                 : contents instanceof Contents.Parts sent && sent.parts().size() == 1
                         ? sent.parts().getFirst().totals().digest()
                         : digest;
+        RowBytes rows = contents instanceof Contents.Parts sent
+                ? RowParser.Totals.rowsIn(
+                        sent.parts().stream().map(Received::totals).toList())
+                : null;
         Table table = checkedTable();
         boolean matters = !table.snapshot().edits().isEmpty()
                 || (upload.plan() instanceof UploadPlan.Replace
                         && table.standing().meetsFiles());
-        if (ofFile == null || !matters || upload.level() < Exports.LEVEL) {
+        if ((ofFile == null && rows == null) || !matters || upload.level() < Exports.LEVEL) {
             return;
         }
         // An export that is piped into its upload ends after the opening.
         node.catalog().sync();
-        Exports exports = node.catalog().get(Exports.FAMILY, upload.table().toString());
-        Optional.ofNullable(exports).flatMap(all -> all.find(ofFile)).ifPresent(export -> {
-            upload = upload.ofExport(export, table);
-            next = nextFile();
-            arrivals.headStart.goOnAs(upload);
-        });
+        Exports exports = Objects.requireNonNullElse(
+                node.catalog().get(Exports.FAMILY, upload.table().toString()), Exports.NONE);
+        Optional.ofNullable(ofFile)
+                .flatMap(exports::find)
+                .or(() -> Optional.ofNullable(rows).flatMap(exports::find))
+                .ifPresent(export -> {
+                    upload = upload.ofExport(export);
+                    next = nextFile();
+                    arrivals.headStart.goOnAs(upload);
+                });
     }
 
     private CatchUp catchUp() {
@@ -467,7 +478,9 @@ final class UploadWorkflow {
                                 work.replacement(),
                                 work.rebased(),
                                 digest));
+        // An export isn't remembered, since the digest of its parts wouldn't tell that it is one.
         if (known != null
+                && !upload.isExport()
                 && outcome instanceof Outcome.Ended ended
                 && ended.upload() == upload.id()
                 && ended.result() != null

@@ -98,7 +98,8 @@ final class FakeParser implements RowParser {
                                 readToEnd(),
                                 readToEnd(),
                                 !text().endsWith("\n"),
-                                SkippedLines.OfPart.NONE);
+                                SkippedLines.OfPart.NONE,
+                                null);
                     }
                     Chunk<T> chunk = life.await(life.compute(() -> parse(lines, first + 1, schema, handlers.get())));
                     chunks.add(new CompletableFuture<>());

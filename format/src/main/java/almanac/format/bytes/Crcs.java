@@ -16,9 +16,10 @@ public final class Crcs {
     }
 
     /** That of two pieces end to end. */
-    public static int joined(int first, int second, int secondBytes) {
+    public static int joined(int first, int second, long secondBytes) {
         int moved = first;
-        for (int left = secondBytes, factor = X_TO_THE_EIGHTH; left > 0; left >>= 1, factor = times(factor, factor)) {
+        int factor = X_TO_THE_EIGHTH;
+        for (long left = secondBytes; left > 0; left >>= 1, factor = times(factor, factor)) {
             moved = left % 2 == 0 ? moved : times(moved, factor);
         }
         return moved ^ second;

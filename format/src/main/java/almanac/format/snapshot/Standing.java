@@ -41,6 +41,13 @@ public record Standing(List<Run> runs, long lastMillis, long lapsedMillis, long 
                 : Math.clamp(nowMillis - Math.round(hours * HOUR_MILLIS), lapsedMillis, lastMillis);
     }
 
+    /** The same for a file that was written so long ago. No change of the hours ends a merge that came after that. */
+    public long lapsedFor(long ageMillis, long nowMillis, double hours) {
+        long writtenMillis = Math.max(0, nowMillis - ageMillis);
+        long lapsed = lapsedAt(writtenMillis, hours);
+        return hours == 0 || ageMillis == 0 || !meetsFiles() ? lapsed : Math.min(lapsed, writtenMillis);
+    }
+
     /** After so many new columns have taken the next times as their ids. */
     public Standing numbering(int columns) {
         return new Standing(runs, lastMillis + columns, lapsedMillis, endedMillis, lastOpening);

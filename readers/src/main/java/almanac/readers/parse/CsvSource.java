@@ -7,6 +7,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.FileFormat;
 import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
+import almanac.engine.port.RowBytes;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.SkippedLines;
 import almanac.engine.port.Survey;
@@ -299,6 +300,7 @@ final class CsvSource implements RowParser.Source {
         private final RecordCutter cutter;
         private final ChunkQueue<?> pipeline;
         private final Consumer<List<Slice>> chunks;
+        private final RowBytes.@Nullable Sum sum = requireNonNull(header).cut() == null ? null : new RowBytes.Sum();
         private int countedBytes;
 
         /** The last piece that has gone to the cutter in full, until it is released. */
@@ -312,6 +314,9 @@ final class CsvSource implements RowParser.Source {
 
         @Override
         public boolean accept(Slice text, boolean last) {
+            if (sum != null) {
+                sum.add(text.array(), text.from(), text.to());
+            }
             Survey survey = body.surveyOf(text.array());
             cutter.add(text, last, survey == null || survey.hasQuote());
             if (input.isVerbatim() && text.isEndOf(pieceOfRows)) {
@@ -322,7 +327,8 @@ final class CsvSource implements RowParser.Source {
                 parse(cutter.takeAll());
                 cutter.checkEnd();
                 input.requireWhole(part);
-                RowParser.Totals totals = digester.totals(input.endsInsideLine());
+                RowParser.Totals totals =
+                        digester.totals(input.endsInsideLine()).withRows(sum == null ? null : sum.soFar());
                 SkippedLines comments = cutter.takeComments();
                 Header top = requireNonNull(header);
                 pipeline.finish((skipped, lines) -> totals.with(top.skipped(comments, skipped, lines)));

@@ -74,7 +74,7 @@ final class Digester {
 
     /** Once, when the file has ended. */
     RowParser.Totals totals(boolean endsInsideLine) {
-        return new RowParser.Totals(bytes, digest(), text(head), endsInsideLine, SkippedLines.OfPart.NONE);
+        return new RowParser.Totals(bytes, digest(), text(head), endsInsideLine, SkippedLines.OfPart.NONE, null);
     }
 
     private String sha256() {

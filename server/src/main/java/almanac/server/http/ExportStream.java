@@ -7,6 +7,7 @@ import almanac.engine.core.RangeAnswer;
 import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
 import almanac.engine.node.Node;
+import almanac.engine.port.RowBytes;
 import almanac.format.cells.Schema;
 import almanac.readers.parse.FileDigest;
 import io.vertx.core.http.HttpHeaders;
@@ -17,7 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class ExportStream implements Reads.Output, AutoCloseable {
     private final long choices;
 
     private final FileDigest digest = new FileDigest();
+    private final RowBytes.Sum rowBytes = new RowBytes.Sum();
     private final AtomicLong rows = new AtomicLong();
 
     private volatile @Nullable ReplyCoding coding;
@@ -98,18 +100,22 @@ final class ExportStream implements Reads.Output, AutoCloseable {
 
     @Override
     public CompletableFuture<?> write(byte[] formatted) {
-        return send(() -> coded(format.next(formatted), false));
+        return send(() -> {
+            rowBytes.add(formatted, 0, formatted.length);
+            return coded(format.next(formatted), false);
+        });
     }
 
     /** Sends what a task writes to it. That returns who is to learn the file's digest, if that tells it from any source's file. */
-    CompletableFuture<Reply> from(Supplier<Consumer<String>> writeRows) {
+    CompletableFuture<Reply> from(Supplier<BiConsumer<String, @Nullable RowBytes>> writeRows) {
         return exchange.capacity
                 .run(() -> {
                     try (ExportStream _ = this) {
-                        Consumer<String> onDigest = writeRows.get();
+                        BiConsumer<String, @Nullable RowBytes> onDigest = writeRows.get();
                         node.await(finish());
                         if (rows.get() >= Exports.LEAST_ROWS) {
-                            onDigest.accept(digest.finish());
+                            onDigest.accept(
+                                    digest.finish(), format instanceof ExportFormat.Csv ? rowBytes.soFar() : null);
                         }
                         return this;
                     }

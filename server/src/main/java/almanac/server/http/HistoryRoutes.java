@@ -229,7 +229,7 @@ final class HistoryRoutes {
         ExportStream stream = new ExportStream(exchange, table, null, engine.node());
         return stream.from(() -> {
             Table exported = engine.reads().export(table, version, stream, exchange.charge());
-            return digest -> engine.reads().noteExport(table, exported, digest);
+            return (digest, rows) -> engine.reads().noteExport(table, exported, digest, rows);
         });
     }
 

@@ -61,7 +61,8 @@ final class ReviewRoutes {
         ExportStream stream = new ExportStream(exchange, table, Ids.text(upload), engine.node());
         return stream.from(() -> {
             reviews().export(table, exchange.grant().credential(), upload, stream, exchange.charge());
-            return digest -> engine.reads().noteExport(table, engine.node().table(table), digest);
+            return (digest, rows) ->
+                    engine.reads().noteExport(table, engine.node().table(table), digest, rows);
         });
     }
 
