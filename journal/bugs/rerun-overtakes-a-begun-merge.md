@@ -19,6 +19,9 @@ Such a merge has its place in the order under its idempotency key, and no reques
 
 None yet. To give the rerun the first run's place would drop a job's fresh rows, as in [feed4-5](feed4-5.md). To refuse every such rerun would stop each scheduled merge after a lost reply. The cluster would have to tell whether any merge was begun since a given one.
 
+A second model looked for that in what the cluster already tells, and built nothing. The order of openings is by the map's revisions, which other writes use up too, so a gap shows nothing. The list of recent uploads leaves out the request that fixes a base, and holds only 20.
+A count of the merges begun on each table would do, if the reply to that request told it and the run saved it. That needs a new stored field, and a new one in the reply.
+
 ## Cost
 
 None.

@@ -26,4 +26,4 @@ While the table's committer or builder runs 0.4.0, a changed source is read once
 
 ## Test
 
-`SyncTest.fileWithAnAgeIsLoadedByACommitterThatKnowsNoAges`, which failed before the fix.
+`SyncTest.fileWithAnAgeIsLoadedByACommitterThatKnowsNoAges`, which failed before the fix. The tester's script passes against a real 0.4.0, in a copy that differs only in its web server's port.
