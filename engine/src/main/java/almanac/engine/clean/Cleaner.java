@@ -124,6 +124,7 @@ public final class Cleaner {
     }
 
     public void start() {
+        olderMaps.start();
         node.catalog().onChange(key -> marks.due.note(key));
         Tasks.repeat(node.scheduler(), "clean", node.settings().cleaningMillis(), () -> {
             if (isOnDuty()) {
@@ -211,8 +212,7 @@ public final class Cleaner {
         claimed.addAll(withEarlierMerges(erasures));
 
         Marks.Live live = marks.mark(pointers, pins, horizon);
-        boolean onHold = isBackingUp
-                || !troubles.attempt("free room and erase purged rows", () -> olderMaps.requireNone(lastLoss));
+        boolean onHold = isBackingUp || olderMaps.mayReturn(lastLoss);
         // A purge may keep a table's file, so what it left is known only while the table can be read.
         erasures.stream()
                 .filter(erasure -> marks.hasRead(erasure.name()))

@@ -8,6 +8,7 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.node.Node;
+import almanac.engine.task.Tasks;
 
 /**
  * A forced start goes on from whichever pointer disk is left, and needs all that its map names. That may be any voter's. It may
@@ -18,7 +19,11 @@ final class OlderMaps {
     /** A member's vote and its state change in separate steps, less than this apart. */
     private static final long STEP_MILLIS = 10_000;
 
+    private static final String WORK = "free room and erase purged rows";
+    private static final long LOOK_MILLIS = 1000;
+
     private final Node node;
+    private boolean isTrouble;
     private long membersGeneration;
     private long membersSinceMillis;
 
@@ -26,8 +31,24 @@ final class OlderMaps {
         this.node = node;
     }
 
-    /** Fails if a forced start could take the map back before the moment at which that record was read, or has done so since. */
-    void requireNone(Versioned<Recovered> lastLoss) {
+    /** Ends the trouble soon after its cause, and not only at the next round, which another builder may make. */
+    void start() {
+        Tasks.repeat(node.scheduler(), "look for absent voters", LOOK_MILLIS, () -> {
+            if (isTrouble
+                    && Tasks.attempt(WORK, () -> requireNone(node.catalog().read(Recovered.FAMILY, "")))) {
+                isTrouble = false;
+                node.scheduler().troubles().ended(WORK, "");
+            }
+        });
+    }
+
+    /** Whether a forced start could take the map back before the moment at which that record was read, or has done so since. */
+    boolean mayReturn(Versioned<Recovered> lastLoss) {
+        isTrouble = !node.scheduler().troubles().attempt(WORK, () -> requireNone(lastLoss));
+        return isTrouble;
+    }
+
+    private void requireNone(Versioned<Recovered> lastLoss) {
         Catalog catalog = node.catalog();
         catalog.syncWithAllVoters();
         if (!catalog.holds(lastLoss.unchanged())) {

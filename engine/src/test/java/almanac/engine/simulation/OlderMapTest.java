@@ -144,7 +144,17 @@ class OlderMapTest {
             assertThat(isDone.getAsBoolean()).isFalse();
             assertThat(scene.cluster.objects.names("base/")).containsAll(files);
 
+            BooleanSupplier isShown = () -> scene.cluster.with(Role.BUILD).stream()
+                    .anyMatch(builder -> !builder.engine
+                            .node()
+                            .scheduler()
+                            .troubles()
+                            .lasting()
+                            .isEmpty());
+            assertThat(isShown.getAsBoolean()).isTrue();
+
             scene.cluster.pointers.lacksVoter = false;
+            scene.cluster.within(2000, "the trouble ends", () -> !isShown.getAsBoolean());
 
             scene.cluster.within(millis, "the erasure ends", isDone);
             assertThat(scene.cluster.objects.names("base/")).doesNotContainAnyElementsOf(files);
@@ -160,9 +170,13 @@ class OlderMapTest {
             scene.auditor.stop();
             purge(scene, "purge");
             scene.outside.sleep(2 * scene.cluster.settings.cleaningMillis());
-            Network.Hold asking = scene.cluster.network.holdRequests(Scene.starting("voters"));
+            Network.Hold listing = scene.cluster.network.holdRequests(Scene.starting("list pack/"));
             scene.cluster.within(
-                    2 * scene.cluster.settings.cleaningMillis(), "the cleaner asks", () -> asking.count() > 0);
+                    2 * scene.cluster.settings.cleaningMillis(), "a round begins", () -> listing.count() > 0);
+            Network.Hold asking = scene.cluster.network.holdRequests(Scene.starting("voters"));
+            listing.release();
+            scene.outside.sleep(1000);
+            assertThat(asking.count()).isPositive();
 
             scene.cluster.pointers.force(older);
             asking.release();
