@@ -34,6 +34,21 @@ async function typeIntoEmptyPhone() {
   await press("ArrowLeft", "ArrowLeft", ..."222");
 }
 
+async function mergeBeforeEachEdit() {
+  let merges = 0;
+  await page.route(EDITS, async (route) => {
+    await cluster.call("POST", `${table}/merge`, `id,phone,fax,city\n3,${++merges},933,Bern\n`);
+    await route.continue();
+  });
+}
+
+/** As in a cluster whose upgrade is unfinished. */
+const hideColumnsTag = () =>
+  page.route(new RegExp(`/v1/.*/${name}$`), async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, json: { ...(await response.json()), columns_tag: undefined } });
+  });
+
 async function assertRefused(rows = UNTOUCHED) {
   await see(REFUSAL);
   assert.deepEqual(await storedRows(), rows);
@@ -71,17 +86,43 @@ export function swaps() {
     await assertRefused();
   });
 
-  it("saves a cell though a feed merges another row before each try", { todo: "try-inputs-4" }, async () => {
+  it("saves a cell though a feed merges another row before each try", async () => {
     await openTable(CONTACTS);
-    let merges = 0;
-    await page.route(EDITS, async (route) => {
-      await cluster.call("POST", `${table}/merge`, `id,phone,fax,city\n3,${++merges},933,Bern\n`);
-      await route.continue();
-    });
+    await mergeBeforeEachEdit();
     await typeIntoEmptyPhone();
     await press("Enter");
     await see(/Saved|The table keeps changing/);
     assert.ok((await storedRows()).includes("2,222,,Rome"));
+  });
+
+  it("adds and deletes a row though a feed merges another before each try", async () => {
+    await openTable(CONTACTS);
+    await mergeBeforeEachEdit();
+    await button("Add row").click();
+    await press("4", "Enter");
+    await see("Added in version 3");
+    await cell("Oslo").click();
+    await press("Delete");
+    await button("Delete").click();
+    await see("Deleted in version 5");
+  });
+
+  it("asks if a merge changes the very cell between its check and its write", async () => {
+    await openTable(CONTACTS);
+    await justBefore(EDITS, () => cluster.call("POST", `${table}/merge`, "id,phone,fax,city\n2,feed,,Rome\n"));
+    await typeIntoEmptyPhone();
+    await press("Enter");
+    await see("Someone changed this cell");
+    assert.equal((await storedRows())[1], "2,feed,,Rome");
+  });
+
+  it("saves no cell across a swap on the way while the upgrade is unfinished", async () => {
+    await hideColumnsTag();
+    await openTable(CONTACTS);
+    await justBefore(EDITS, swap);
+    await typeIntoEmptyPhone();
+    await press("Enter");
+    await assertRefused();
   });
 
   it("saves no cell after a file has swapped the names", async () => {
@@ -211,18 +252,37 @@ export function swaps() {
     ["Rename fax", "Rename it", () => page.getByLabel("New name").fill("telefax")],
     ["Change the rule for fax", "Save the rule", () => page.getByLabel("Must not be empty").check()],
   ])) {
-    it(`refuses “${label}” if it was opened before a swap`, async () => {
+    const beforeItsWrite = (/** @type {() => Promise<unknown>} */ step) =>
+      justBefore(new RegExp(`/${name}(/columns)?$`), step);
+
+    for (const [when, arrange] of Object.entries({
+      "it was opened before a swap": swap,
+      "a swap overtakes it on its way": () => beforeItsWrite(swap),
+    })) {
+      it(`refuses “${label}” if ${when}`, async () => {
+        await openSetting(label);
+        await fill();
+        await arrange();
+        await button(accept).click();
+        await assertRefused();
+        const { columns, rules } = await described();
+        assert.deepEqual([columns, rules], [["id", "fax", "phone", "city"], {}]);
+      });
+    }
+
+    it(`saves “${label}” though the rename of another column overtakes it`, async () => {
       await openSetting(label);
       await fill();
-      await swap();
+      await beforeItsWrite(() => changeColumns({ rename: { city: "town" } }));
       await button(accept).click();
-      await assertRefused();
+      await see(/Removed fax|Renamed fax|Rule saved/);
       const { columns, rules } = await described();
-      assert.deepEqual([columns, rules], [["id", "fax", "phone", "city"], {}]);
+      assert.deepEqual([columns.at(-1), columns.includes("fax") && !rules.fax], ["town", false]);
     });
   }
 
-  it("offers to undo a removal that a swap has overtaken", async () => {
+  it("offers to undo a removal that a swap has overtaken while the upgrade is unfinished", async () => {
+    await hideColumnsTag();
     await openSetting("Remove fax");
     await justBefore(/\/columns$/, swap);
     await button("Remove it").click();
@@ -230,17 +290,6 @@ export function swaps() {
     await button("Undo it").click();
     await see("Undone, as version 4");
     assert.deepEqual(await storedRows(), UNTOUCHED);
-  });
-
-  it("sets no rule on a column that a swap has given the name on the way", {
-    todo: "page-swap-on-the-way",
-  }, async () => {
-    await openSetting("Change the rule for fax");
-    await justBefore(new RegExp(`/${name}$`), swap);
-    await page.getByLabel("Must not be empty").check();
-    await button("Save the rule").click();
-    await see("The columns were changed while the rule was being saved");
-    assert.equal((await described()).rules.fax, undefined);
   });
 
   it("says that the undo of a rename takes a later one back too", async () => {

@@ -86,7 +86,7 @@ export function hasCode(error, code) {
 }
 
 /**
- * Whether an edit was refused for what came after its `unchanged_since`.
+ * Whether an edit was refused for what came after its row or its columns were read.
  * @param {unknown} error
  */
 export function isOvertaken(error) {
@@ -187,14 +187,23 @@ async function replyOf(response, { expects }) {
 
 /**
  * @param {string} path
- * @param {Call} call with a body, it is sent as a POST
+ * @param {Call} [call] with a body, it is sent as a POST
  * @returns {Promise<any>}
  */
-export async function read(path, call = {}) {
+export async function read(path, call) {
+  return (await readTagged(path, call)).reply;
+}
+
+/**
+ * @param {string} path
+ * @param {Call} call
+ * @returns {Promise<{reply: any, etag: string | null}>}
+ */
+export async function readTagged(path, call = {}) {
   for (let attempts = 1; ; attempts++) {
     try {
       const response = await request(call.body ? "POST" : "GET", path, call);
-      return await replyOf(response, call);
+      return { reply: await replyOf(response, call), etag: response.headers.get("ETag") };
     } catch (error) {
       if (!isPassing(error) || attempts === READ_ATTEMPTS) throw error;
       await pause(300 * attempts);

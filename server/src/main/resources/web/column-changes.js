@@ -5,7 +5,7 @@ import { confirm } from "./dialogs.js";
 import { element, paragraph } from "./dom.js";
 import { afterWaiting } from "./focus.js";
 import { field, input } from "./forms.js";
-import { requireNames } from "./names.js";
+import { haveColumnsChanged, requireNames } from "./names.js";
 import { state } from "./store.js";
 import { toast, toastError } from "./toasts.js";
 import { currentView } from "./view.js";
@@ -73,21 +73,27 @@ export function removeColumn(table, column, version) {
  * @param {() => Content} content
  */
 async function change(table, named, question, wanted, content) {
-  let [checked, saved] = [0, 0];
+  let [checked, saved, isGuarded] = [0, 0, false];
   const action = async () => {
     const description = await table.described();
     requireNames(description, named);
     checked = description.version;
-    saved = await table.commit("POST", "/columns", { body: wanted()[0] });
+    isGuarded = description.columns_tag !== undefined;
+    try {
+      saved = await table.commit("POST", "/columns", { body: { ...wanted()[0], if_columns: description.columns_tag } });
+    } catch (error) {
+      if (!(await haveColumnsChanged(table, description, error))) throw error;
+      await action();
+    }
   };
   if (!(await confirm({ ...question, table, action }, content))) return;
   toast(wanted()[1]);
   await table.refresh();
-  if (named.columns.length > 0 && saved > checked + 1) await offerUndoIfOvertaken(table, checked, saved);
+  if (!isGuarded && named.columns.length > 0 && saved > checked + 1) await offerUndoIfOvertaken(table, checked, saved);
 }
 
 /**
- * A change of columns takes no condition, so another may have come between its check and its commit.
+ * Until the cluster's upgrade is finished, a change of columns takes no condition, so another may have come between its check and its commit.
  * @param {Table} table
  * @param {number} checked
  * @param {number} saved

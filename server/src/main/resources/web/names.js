@@ -1,5 +1,6 @@
 // A name may pass to another column. So every write that names columns asks here whether they are still those that its user saw.
 
+import { hasCode } from "./api.js";
 import { brief } from "./format.js";
 
 /**
@@ -13,7 +14,8 @@ export function lostName({ columns, columns_named_at: namedAt, replaced_at: repl
 }
 
 /**
- * What is found holds up to the description's version, so an edit that follows gives no later one as its `unchanged_since`.
+ * What is found holds up to the description's version, so a write that follows gives its `columns_tag` as `if_columns`,
+ * or no later version as its `unchanged_since`.
  * @param {Description} description
  * @param {Named} named
  */
@@ -23,6 +25,16 @@ export function requireNames(description, named) {
   throw new Error(
     `The column ${brief(lost)} was renamed or removed meanwhile, or a restore came. Look at the columns first.`,
   );
+}
+
+/**
+ * Whether a write was refused for its `if_columns`, so that its names are to be checked again.
+ * @param {import("./table.js").Table} table
+ * @param {Description} checked
+ * @param {unknown} error
+ */
+export async function haveColumnsChanged(table, checked, error) {
+  return hasCode(error, "conflict") && (await table.described()).columns_tag !== checked.columns_tag;
 }
 
 /**

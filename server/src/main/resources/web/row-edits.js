@@ -1,7 +1,7 @@
 // Edits of one row. Each compares the row with what the user saw, then writes on condition that it is still that row under those names,
 // so a colleague's change is never overwritten unseen.
 
-import { hasCode, isOvertaken, persist, read } from "./api.js";
+import { hasCode, isOvertaken, persist, readTagged } from "./api.js";
 import { changesTable, differs } from "./changes.js";
 import { confirm } from "./dialogs.js";
 import { element, paragraph } from "./dom.js";
@@ -28,18 +28,22 @@ const ROW = "/row";
 async function onCurrentRow(table, key, named, attempt) {
   for (let races = 0; races < MAX_RACES; races++) {
     const least = Math.max(table.version, named.version);
-    const lookUp = () => read(table.path + ROW, { query: { key, min_version: least }, expects: "row" });
-    /** @type {{version: number, row: Row | null}} */
-    const found = await persist(lookUp).catch((error) => {
-      if (hasCode(error, "row_not_found")) return { version: least, row: null };
+    const lookUp = () => readTagged(table.path + ROW, { query: { key, min_version: least }, expects: "row" });
+    /** @type {{reply: {version: number, row: Row | null}, etag: string | null}} */
+    const { reply: found, etag } = await persist(lookUp).catch((error) => {
+      if (hasCode(error, "row_not_found")) return { reply: { version: least, row: null }, etag: null };
       throw error;
     });
     const description = await persist(() => table.described(found.version));
     requireNames(description, named);
     const row = found.row && isOwnRow(description, key, found.row) ? found.row : null;
-    const since = Math.min(found.version, description.version);
+    const condition = row ? etag && { if_match: etag } : { if_absent: /** @type {const} */ (true) };
+    const save = (/** @type {import("./undo.js").Edit} */ edit) =>
+      condition && description.columns_tag !== undefined
+        ? table.editIf({ ...edit, key }, condition, description.columns_tag)
+        : table.edit([{ ...edit, key }], Math.min(found.version, description.version));
     try {
-      return await attempt(row, (edit) => table.edit([{ ...edit, key }], since), description);
+      return await attempt(row, save, description);
     } catch (error) {
       if (!isOvertaken(error)) throw error;
       await table.refresh();

@@ -5,7 +5,7 @@ import { addColumn, removeColumn, renameColumn } from "./column-changes.js";
 import { confirm } from "./dialogs.js";
 import { actions, aside, button, element, paragraph, plainTable, tableRow } from "./dom.js";
 import { checkbox, choice, field, input, select } from "./forms.js";
-import { lostName, requireNames } from "./names.js";
+import { haveColumnsChanged, lostName, requireNames } from "./names.js";
 import { state } from "./store.js";
 import { toast } from "./toasts.js";
 
@@ -154,19 +154,23 @@ async function save(table, column, shown, rule) {
     const rules = Object.fromEntries(Object.keys(rule).length > 0 ? [...others, [column, rule]] : others);
     try {
       await write("PATCH", table.path, {
-        body: { rules },
+        body: { rules, if_columns: description.columns_tag },
         headers: { "If-Match": description.settings_tag },
         expects: "copies",
       });
-      // The tag covers the rules, but not the names of columns that have none.
       await table.refresh();
-      if (table.description && lostName(table.description, named) !== undefined)
+      // Until the cluster's upgrade is finished, nothing guards the names of columns that have no rules.
+      if (
+        description.columns_tag === undefined &&
+        table.description &&
+        lostName(table.description, named) !== undefined
+      )
         throw new Error(
           "The columns were changed while the rule was being saved. Cancel, and see which of them has it.",
         );
       return;
     } catch (error) {
-      if (!hasCode(error, "settings_changed")) throw error;
+      if (!hasCode(error, "settings_changed") && !(await haveColumnsChanged(table, description, error))) throw error;
     }
   }
 }

@@ -134,7 +134,16 @@ export class Table extends State {
   }
 
   /**
-   * The only way by which the page writes rows. An ETag would miss a swap of two names whose cells are alike.
+   * Writes one row whose cells were read. Uploads don't stand in its way unless they change that row or the columns.
+   * @param {import("./undo.js").Edit & {key: string}} edit
+   * @param {{if_match: string} | {if_absent: true}} condition
+   * @param {number} columnsTag since an ETag would miss a swap of two names whose cells are alike
+   */
+  editIf(edit, condition, columnsTag) {
+    return this.commit("POST", "/edits", { body: { if_columns: columnsTag, edits: [{ ...edit, ...condition }] } });
+  }
+
+  /**
    * @param {(import("./undo.js").Edit & {key: string})[]} edits
    * @param {number} since they are refused if their rows, the file or the columns have changed after this version
    */

@@ -55,6 +55,8 @@ interface Description {
   replaced_at: number;
   /** A node of release 0.4.0 doesn't give it. */
   columns_named_at?: number[];
+  /** Missing until the cluster takes `if_columns`. */
+  columns_tag?: number;
   last_replace: string | null;
   shards: number;
   copies: { node: string; version: number | null; shards: number[] }[];

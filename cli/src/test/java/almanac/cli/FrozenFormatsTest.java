@@ -57,6 +57,7 @@ class FrozenFormatsTest {
             "oldest_version_after_upload",
             "replaced_at",
             "columns_named_at",
+            "columns_tag",
             "last_read",
             "last_upload_age_seconds");
     private static final FileTime LONG_AGO = FileTime.fromMillis(1_000_000);

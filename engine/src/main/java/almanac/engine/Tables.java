@@ -22,6 +22,7 @@ import almanac.engine.history.History;
 import almanac.engine.history.TableScan;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.node.Node;
+import almanac.engine.protocol.ColumnsTag;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.KeyedWrites;
 import almanac.engine.protocol.ManyEdits;
@@ -151,13 +152,30 @@ public final class Tables {
     /** Any thread, on which the edits are also checked and hashed. A refusal is thrown, or fails the future. {@code held} is what the caller has charged for them. */
     public CompletableFuture<Edited> edit(
             TableName name, Caller caller, List<Edit> edits, Charge held, long deadlineMillis) {
+        return edit(name, caller, edits, null, held, deadlineMillis);
+    }
+
+    /** @param ifColumns a {@link ColumnsTag} that the table must have */
+    public CompletableFuture<Edited> edit(
+            TableName name,
+            Caller caller,
+            List<Edit> edits,
+            @Nullable Long ifColumns,
+            Charge held,
+            long deadlineMillis) {
+        if (ifColumns != null && !ColumnsTag.isInForce(node.catalog())) {
+            return node.scheduler().spawn(() -> {
+                ColumnsTag.requireLevel(node.catalog(), ifColumns);
+                return node.await(edit(name, caller, edits, ifColumns, held, deadlineMillis));
+            });
+        }
         if (edits.isEmpty()) {
             throw ErrorCode.INVALID_REQUEST.because("A batch needs at least one edit.");
         }
         if (edits.size() > Limits.EDITS_PER_BATCH) {
             throw ErrorCode.TOO_LARGE.because("A batch has at most " + Limits.EDITS_PER_BATCH + " edits.");
         }
-        return writes.submit(name, admitted(name, caller, edits), held, deadlineMillis)
+        return writes.submit(name, admitted(name, caller, edits, ifColumns), held, deadlineMillis)
                 .thenApply(decided -> {
                     Edited edited = new Edited(decided.version(), decided.committer());
                     usage.count(name.tenant(), name.table(), Use.EDITS, edits.size());
@@ -167,12 +185,13 @@ public final class Tables {
 
     /** Any thread. An edit has the same outcome here as alone in {@link #edit}. */
     public ManyEdits manyEdits() {
-        return new ManyEdits(node, writes, this::admitted, usage);
+        return new ManyEdits(node, writes, (name, caller, edits) -> admitted(name, caller, edits, null), usage);
     }
 
-    private Operation.EditRows admitted(TableName name, Caller caller, List<Edit> edits) {
+    private Operation.EditRows admitted(TableName name, Caller caller, List<Edit> edits, @Nullable Long ifColumns) {
         rates.chargeEdits(name.tenant(), edits.size());
-        return new Operation.EditRows(Request.of(caller, new Content("edit", edits)), edits);
+        Content content = new Content("edit", ifColumns == null ? edits : List.of(edits, ifColumns));
+        return new Operation.EditRows(Request.of(caller, content), edits, ifColumns);
     }
 
     /** Leaves the number of shards as it is. */
@@ -183,7 +202,7 @@ public final class Tables {
             @Nullable Boolean overwriteEdits,
             EditPolicy policy,
             String... ifMatch) {
-        return configure(name, caller, copies, null, overwriteEdits, policy, List.of(ifMatch));
+        return configure(name, caller, copies, null, overwriteEdits, policy, List.of(ifMatch), null);
     }
 
     /** A null leaves that setting as it is. See {@link Operation.Configure}. */
@@ -194,7 +213,9 @@ public final class Tables {
             @Nullable Integer shards,
             @Nullable Boolean overwriteEdits,
             EditPolicy policy,
-            List<String> ifMatch) {
+            List<String> ifMatch,
+            @Nullable Long ifColumns) {
+        ColumnsTag.requireLevel(node.catalog(), ifColumns);
         if (copies != null && (copies < 1 || copies > MAX_COPIES)) {
             throw ErrorCode.INVALID_REQUEST.because("A table has 1 to " + MAX_COPIES + " copies.");
         }
@@ -209,8 +230,11 @@ public final class Tables {
         if (shards != null) {
             changes.add(Map.of("shards", shards));
         }
+        if (ifColumns != null) {
+            changes.add(Map.of("if_columns", ifColumns));
+        }
         Request request = Request.of(caller, new Content("configure", changes));
-        writes.commit(name, new Operation.Configure(request, copies, shards, overwriteEdits, policy, tags));
+        writes.commit(name, new Operation.Configure(request, copies, shards, overwriteEdits, policy, tags, ifColumns));
         node.catalog().sync();
         return node.placement(name);
     }

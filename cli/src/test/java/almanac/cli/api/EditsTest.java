@@ -122,6 +122,22 @@ class EditsTest extends ApiContract {
     }
 
     @Test
+    void batchWithTheTagsOfItsRowAndColumnsPassesAMergeButNoSwap() {
+        String etag = http.get(table + "/rows/a").header("ETag").replace("\"", "");
+        long tag = http.get(table).json().path("columns_tag").asLong(-1);
+        String batch =
+                "{'if_columns':%s,'edits':[{'op':'patch','key':'a','row':{'price':'9'},'if_match':'" + etag + "'}]}";
+        http.post(table + "/merge", "sku,name,price\nd,Date,4\n").ok();
+
+        http.post(table + "/edits", batch.formatted("null")).fails(400, "invalid_request");
+        http.post(table + "/edits", batch.formatted(tag)).ok();
+        http.post(table + "/edits", batch.formatted(tag)).fails(412, "row_changed");
+        http.post(table + "/columns", "{'rename':{'name':'price','price':'name'}}")
+                .ok();
+        http.post(table + "/edits", batch.formatted(tag)).fails(409, "conflict");
+    }
+
+    @Test
     void replyNamesACommitterThatTakesTheNextEdit() {
         URI named = URI.create(via("pointer-1").delete(table + "/rows/a").header("Almanac-Committer"));
         assertThat(admin.get("/v1/status")

@@ -4,6 +4,7 @@ import almanac.engine.catalog.Horizon;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.protocol.ColumnChanges;
+import almanac.engine.protocol.ColumnsTag;
 import almanac.engine.protocol.EditRights;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
@@ -33,6 +34,7 @@ record ColumnOperations(Node node, History history, Draft draft, DraftPlacement 
             if (EditRights.binds(node.catalog(), operation.request().credential())) {
                 throw EditRights.lacking("change a table's columns");
             }
+            ColumnsTag.check(table, operation.ifColumns());
             ColumnChange change = operation.change();
             commit(
                     operation,

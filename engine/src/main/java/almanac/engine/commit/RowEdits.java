@@ -15,6 +15,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.history.EditTags;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.protocol.ColumnsTag;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
@@ -400,6 +401,7 @@ final class RowEdits {
         if (!table.exists()) {
             throw draft.name().notFound();
         }
+        ColumnsTag.check(table, rows.ifColumns());
         Entered entered = new Entered(rows.request(), isUndeletion(rows.edits()) ? List.of() : checks);
         int to = from + rows.edits().size();
         for (int next = from; next < to; ) {

@@ -11,6 +11,7 @@ import almanac.engine.core.Request;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.protocol.ColumnsTag;
 import almanac.engine.protocol.Fold;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
@@ -122,6 +123,7 @@ final class TableOperations {
         if (!table.exists()) {
             throw draft.name().notFound();
         }
+        ColumnsTag.check(table, configure.ifColumns());
         Versioned<Placement> record = placement.record();
         Placement was = Objects.requireNonNullElse(record.value(), Placement.DEFAULT);
         List<String> tags = configure.ifMatch();

@@ -48,9 +48,18 @@ public sealed interface Operation {
         };
     }
 
-    /** All or nothing, in order. */
+    /** All or nothing, in order. Here and below, {@code ifColumns} is a {@link ColumnsTag} that the table must have. */
     @JsonTypeName("edit-rows")
-    record EditRows(Request request, List<Edit> edits) implements Operation {}
+    record EditRows(
+            Request request,
+            List<Edit> edits,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long ifColumns) implements Operation {
+        public EditRows(Request request, List<Edit> edits) {
+            this(request, edits, null);
+        }
+    }
 
     /** Writes of their own, which are decided in this order. See {@link Outcome.Each}. */
     @JsonTypeName("edit-each")
@@ -75,7 +84,10 @@ public sealed interface Operation {
             @Nullable Integer shards,
             @Nullable Boolean overwriteEdits,
             EditPolicy policy,
-            @Nullable List<String> ifMatch)
+            @Nullable List<String> ifMatch,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long ifColumns)
             implements Operation {
         public static final int AUTO_SHARDS = 0;
     }
@@ -88,7 +100,14 @@ public sealed interface Operation {
      */
     @JsonTypeName("change-columns")
     record ChangeColumns(
-            Request request, long upload, @Nullable ColumnChange change, long undone) implements Operation {}
+            Request request,
+            long upload,
+            @Nullable ColumnChange change,
+            long undone,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long ifColumns)
+            implements Operation {}
 
     /** Replaces what {@code almanac sync} remembers, if that is still {@code previous}. It makes no version. */
     @JsonTypeName("note-sync")

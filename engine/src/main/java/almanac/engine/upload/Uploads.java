@@ -20,6 +20,7 @@ import almanac.engine.port.DigestKind;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowParser;
 import almanac.engine.protocol.ColumnChanges;
+import almanac.engine.protocol.ColumnsTag;
 import almanac.engine.protocol.KeyedWrites;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
@@ -61,7 +62,13 @@ public final class Uploads {
 
     /** Release 0.3.0 knew a change by the columns that it adds. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    private record ChangeColumns(List<String> add, List<String> remove, List<Rename> rename) {}
+    private record ChangeColumns(
+            List<String> add,
+            List<String> remove,
+            List<Rename> rename,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long ifColumns) {}
 
     private final Node node;
     private final UploadLog log;
@@ -154,7 +161,7 @@ public final class Uploads {
         Request request = Request.of(caller, new Undo(upload));
         node.catalog().sync();
         if (node.table(table).lineage().columns().requestOf(upload) != null) {
-            return changeColumns(table, request, null, upload);
+            return changeColumns(table, request, null, upload, null);
         }
         Restore restore;
         try {
@@ -179,19 +186,31 @@ public final class Uploads {
         }
     }
 
-    /** Adds, removes and renames columns in one commit, which reads and writes no row. */
     public UploadResult changeColumns(TableName table, Caller caller, ColumnChange change) {
+        return changeColumns(table, caller, change, null);
+    }
+
+    /** Adds, removes and renames columns in one commit, which reads and writes no row. See {@link ColumnsTag} for {@code ifColumns}. */
+    public UploadResult changeColumns(TableName table, Caller caller, ColumnChange change, @Nullable Long ifColumns) {
+        ColumnsTag.requireLevel(node.catalog(), ifColumns);
         ColumnChanges.check(change);
         List<Rename> renames = change.renamed().stream()
                 .sorted(Comparator.comparing(Rename::from))
                 .toList();
         return changeColumns(
-                table, Request.of(caller, new ChangeColumns(change.added(), change.removed(), renames)), change, 0);
+                table,
+                Request.of(caller, new ChangeColumns(change.added(), change.removed(), renames, ifColumns)),
+                change,
+                0,
+                ifColumns);
     }
 
-    private UploadResult changeColumns(TableName table, Request request, @Nullable ColumnChange change, long undone) {
+    private UploadResult changeColumns(
+            TableName table, Request request, @Nullable ColumnChange change, long undone, @Nullable Long ifColumns) {
         Outcome outcome = log.writes()
-                .send(table, new Operation.ChangeColumns(request, Ids.next(node.scheduler()), change, undone));
+                .send(
+                        table,
+                        new Operation.ChangeColumns(request, Ids.next(node.scheduler()), change, undone, ifColumns));
         if (outcome instanceof Outcome.Refused(Problem problem)) {
             throw new AlmanacException(problem);
         }

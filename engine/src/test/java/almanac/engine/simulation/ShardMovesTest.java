@@ -190,8 +190,8 @@ class ShardMovesTest {
             Network.Hold fetches = scene.network.holdRequests(message ->
                     message.from().startsWith("serve") && message.what().contains(" base/"));
 
-            scene.call(engine ->
-                    engine.tables().configure(TABLE, new Caller("", "fewer"), 1, 8, null, EditPolicy.UNSET, List.of()));
+            scene.call(engine -> engine.tables()
+                    .configure(TABLE, new Caller("", "fewer"), 1, 8, null, EditPolicy.UNSET, List.of(), null));
             scene.outside.sleep(5000);
 
             assertThat(fetches.count()).isZero();

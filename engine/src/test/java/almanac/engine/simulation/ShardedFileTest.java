@@ -317,6 +317,13 @@ class ShardedFileTest {
     static void setShards(Scene scene, int shards, int copies) {
         scene.call(engine -> engine.tables()
                 .configure(
-                        TABLE, new Caller("", "shards-" + shards), copies, shards, null, EditPolicy.UNSET, List.of()));
+                        TABLE,
+                        new Caller("", "shards-" + shards),
+                        copies,
+                        shards,
+                        null,
+                        EditPolicy.UNSET,
+                        List.of(),
+                        null));
     }
 }

@@ -588,7 +588,7 @@ class StandingMergesTest {
             UploadResult result = new ScriptedTable(scene).inOneRequest(query, lines(rows));
             if (form == Form.SHARDS && result.created()) {
                 scene.call(engine ->
-                        engine.tables().configure(TABLE, caller(), null, 4, null, EditPolicy.UNSET, List.of()));
+                        engine.tables().configure(TABLE, caller(), null, 4, null, EditPolicy.UNSET, List.of(), null));
             }
             return result;
         }

@@ -23,7 +23,7 @@ public final class Fields {
 
     private static final Set<String> REPEATABLE = Set.of("rename", "key", "where", "columns");
     private static final Set<String> CONDITIONS =
-            Set.of("if_match", "if_absent", "unchanged_since", "tenant_id", "base", "on_conflict");
+            Set.of("if_match", "if_absent", "if_columns", "unchanged_since", "tenant_id", "base", "on_conflict");
     private static final int DEFAULT_PAGE_ITEMS = 100;
     private static final int MAX_PAGE_ITEMS = 10_000;
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks the headers that guard a write. */
 final class Conditions {
     static final String CONFIRM = "Almanac-Confirm";
+    static final String IF_COLUMNS = "if_columns";
     static final String DIGEST_IN_TRAILER = "A digest in a trailer can't be checked. Send it as a header.";
 
     private static final List<CharSequence> RANGES = names("content-range", "range", "if-range");

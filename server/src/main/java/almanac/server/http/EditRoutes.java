@@ -31,7 +31,8 @@ final class EditRoutes {
     private static final String EXPIRES_IN = "expires_in";
     private static final int ROW_SEGMENTS = Routes.split(ROW).size();
     private static final String UNDELETE = "undelete";
-    static final List<String> EDIT_FIELDS = List.of("op", "key", "row", "unchanged_since", EXPIRES_IN, UNDELETE);
+    static final List<String> EDIT_FIELDS =
+            List.of("op", "key", "row", "if_match", "if_absent", "unchanged_since", EXPIRES_IN, UNDELETE);
 
     private final Roster roster;
     private final Engine engine;
@@ -79,15 +80,15 @@ final class EditRoutes {
     }
 
     private CompletableFuture<Reply> write(Exchange exchange, Edit.Op op) {
-        return exchange.withJson(json -> save(exchange, List.of(ofRow(exchange, op, Fields.row(json)))));
+        return exchange.withJson(json -> save(exchange, List.of(ofRow(exchange, op, Fields.row(json))), null));
     }
 
     private CompletableFuture<Reply> delete(Exchange exchange) {
-        return exchange.withoutFields(() -> save(exchange, List.of(ofRow(exchange, Edit.Op.DELETE, Map.of()))));
+        return exchange.withoutFields(() -> save(exchange, List.of(ofRow(exchange, Edit.Op.DELETE, Map.of())), null));
     }
 
     private CompletableFuture<Reply> batch(Exchange exchange) {
-        return exchange.withFields(List.of("edits"), fields -> {
+        return exchange.withFields(List.of("edits", Conditions.IF_COLUMNS), fields -> {
             List<Edit> edits = new ArrayList<>();
             for (Object item : fields.list("edits")) {
                 edits.add(ofItem(Fields.ofObject(item, "An edit", EDIT_FIELDS)));
@@ -95,11 +96,11 @@ final class EditRoutes {
             if (edits.size() > 1 && edits.stream().anyMatch(Edit::undeletes)) {
                 throw takesNoUndelete();
             }
-            return save(exchange, edits);
+            return save(exchange, edits, fields.number(Conditions.IF_COLUMNS));
         });
     }
 
-    private CompletableFuture<Reply> save(Exchange exchange, List<Edit> edits) {
+    private CompletableFuture<Reply> save(Exchange exchange, List<Edit> edits, @Nullable Long ifColumns) {
         return exchange.admitEdits(
                         exchange.table().tenant(),
                         Write.bytesOf(edits),
@@ -109,6 +110,7 @@ final class EditRoutes {
                                         exchange.table(),
                                         exchange.caller(),
                                         edits,
+                                        ifColumns,
                                         exchange.charge(),
                                         exchange.deadlineMillis()))
                 .thenApplyAsync(this::reply, exchange::onLoop);

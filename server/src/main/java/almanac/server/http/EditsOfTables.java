@@ -29,8 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class EditsOfTables {
     private static final String KEY = "idempotency_key";
     private static final List<String> FIELDS = Stream.concat(
-                    Stream.of("tenant", "table", KEY, "actor", "if_match", "if_absent", "tenant_id"),
-                    EditRoutes.EDIT_FIELDS.stream())
+                    Stream.of("tenant", "table", KEY, "actor", "tenant_id"), EditRoutes.EDIT_FIELDS.stream())
             .toList();
 
     /** Checking and hashing so many holds an event loop up for about as long as a light lookup may. */

@@ -13,6 +13,7 @@ import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Page;
 import almanac.engine.core.TableName;
 import almanac.engine.history.Activity;
+import almanac.engine.protocol.ColumnsTag;
 import almanac.format.cells.ColumnChange;
 import almanac.format.cells.Rename;
 import almanac.format.keyed.FileSet;
@@ -113,6 +114,9 @@ final class TableRoutes {
             Lineage lineage = found.table().lineage();
             reply.put(
                     "columns_named_at", lineage.columns().namedAt(found.table().columns(), lineage.restoredAt()));
+            if (ColumnsTag.isInForce(engine.node().catalog())) {
+                reply.put("columns_tag", ColumnsTag.of(found.table()));
+            }
             long uploaded = found.table().base().uploadedMillis();
             reply.put("last_upload", Reply.time(uploaded));
             reply.put(
@@ -144,10 +148,12 @@ final class TableRoutes {
                         "max_removed_percent",
                         "max_changed_percent",
                         "rules",
-                        "deletions_expire_in"),
+                        "deletions_expire_in",
+                        Conditions.IF_COLUMNS),
                 body -> {
                     CopySettings held = CopySettings.of(
                             body, exchange.grant(), roster.atStart().setting("tenant_max_copies", 5));
+                    Long ifColumns = body.number(Conditions.IF_COLUMNS);
                     Boolean overwriteEdits = body.flag("overwrite_edits");
                     EditPolicy policy = new EditPolicy(
                             body.choice("on_clash", Terms.OnClash.class),
@@ -171,7 +177,8 @@ final class TableRoutes {
                                             held.shards(),
                                             overwriteEdits,
                                             policy,
-                                            tags),
+                                            tags,
+                                            ifColumns),
                             placement -> Reply.json(settings(placement)));
                 });
     }
@@ -204,13 +211,16 @@ final class TableRoutes {
 
     private CompletableFuture<Reply> changeColumns(Exchange exchange) {
         TableName table = exchange.table();
-        return exchange.withFields(List.of("add", "remove", "rename"), body -> {
+        return exchange.withFields(List.of("add", "remove", "rename", Conditions.IF_COLUMNS), body -> {
+            Long ifColumns = body.number(Conditions.IF_COLUMNS);
             ColumnChange change = new ColumnChange(
                     body.get("add") == null ? List.of() : body.texts("add"),
                     body.get("remove") == null ? List.of() : body.texts("remove"),
                     renames(body.get("rename")));
             return exchange.run(
-                    () -> requireNonNull(engine.builder()).uploads().changeColumns(table, exchange.caller(), change),
+                    () -> requireNonNull(engine.builder())
+                            .uploads()
+                            .changeColumns(table, exchange.caller(), change, ifColumns),
                     result -> Reply.json(fields("version", result.version(), "upload", Ids.text(result.upload()))));
         });
     }
