@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`ParquetTest.oddNumbersHaveAnotherSpellingThanDuckDbsButItsValues` pins the three spellings, and checks that each is DuckDB's value in the column's type.
+`ParquetTest.oddNumbersAreSpelledAsDuckDbSpellsThem` is expected to fail. `oddNumbersHaveDuckDbsValues` checks that each is DuckDB's value in the column's type.

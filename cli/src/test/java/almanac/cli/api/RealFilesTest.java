@@ -265,7 +265,6 @@ class RealFilesTest extends ApiContract {
     }
 
     @Test
-    @KnownBug("try-inputs-3")
     void exportWithAQuotedFirstNameAndTheKeyTotalLoadsAgain() {
         replace("report_lines=keep", "\"Region, state\",n\nTotal,3\n").ok();
         http.put(table + "/rows/North", "{'n':'1'}").ok();

@@ -56,8 +56,10 @@ public final class CsvExport {
                         out,
                         values[column],
                         likeHeader || likeBareName || isBlank || (column == 0 && ReportLines.mayStartWith(values[0])));
-                if (likeHeader && column == values.length - 1 && quotesAll(schema.columns())) {
-                    // Quotes don't set it apart from such a header, so its line break does.
+                if (column == values.length - 1
+                        && (likeHeader || (column > 0 && Totals.mayBeLabel(values[0])))
+                        && quotesAll(schema.columns())) {
+                    // Under such a header quotes don't set it apart, so its line break does.
                     out.raw(CARRIAGE_RETURN, 0, 1);
                 }
                 endCell(out, schema, column);

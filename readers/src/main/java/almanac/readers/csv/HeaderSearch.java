@@ -207,8 +207,8 @@ public final class HeaderSearch {
         List<String> titles = cut != null ? cut.titles() : above.likeRows(names.size());
         String sums = below.size() < Top.SAMPLE_ROWS - 1 ? sample.lineOfSums() : "";
         boolean isUnlikeRows = cut != null ? cut.isHeaderUnlikeRows() : underlined || sample.isHeaderUnlikeRows();
-        ReportLines report =
-                new ReportLines(row, names, underline, sums, titles, hasHint, isUnlikeRows, layout.skipReportLines());
+        ReportLines report = new ReportLines(
+                row, cells, names, underline, sums, titles, hasHint, isUnlikeRows, layout.skipReportLines());
         // The line below a cut part's header belongs to its top, and not to the file.
         int firstRowLine = row.nextLine() + (cut == null ? 0 : 1);
         rowsStart = body.from(firstRowLine).text().from();
@@ -251,7 +251,15 @@ public final class HeaderSearch {
         boolean isUnlikeRows = new Sample(row, cells, below, separator).isHeaderUnlikeRows();
         LinesAbove above = new LinesAbove(file, top.line(), syntax, separator);
         ReportLines report = new ReportLines(
-                row, names, "", "", above.likeRows(names.size()), hasHint, isUnlikeRows, layout.skipReportLines());
+                row,
+                cells,
+                names,
+                "",
+                "",
+                above.likeRows(names.size()),
+                hasHint,
+                isUnlikeRows,
+                layout.skipReportLines());
         rowsStart = top.text().from();
         return new Header(
                 names,

@@ -62,9 +62,10 @@ final class ReportLines {
     private final boolean headerInDoubt;
     /** The first rows show that the header's line is none of them. */
     private final boolean isUnlikeRows;
-    /** An export sets such a row apart from its header by ending it with CRLF. */
+    /** Under such a header an export ends a row with CRLF, to set it apart from the header or from totals. */
     private final boolean likeExport;
 
+    private final boolean quotesLabels;
     private final boolean skips;
     /** The file began with a {@code sep=} line, so a shard of it may too. */
     private final boolean hasHint;
@@ -79,6 +80,7 @@ final class ReportLines {
     /** {@code underline} is empty if there is none. {@code skip} is the client's choice, if it made one. */
     ReportLines(
             TopRow header,
+            List<Cell> cells,
             List<String> names,
             String underline,
             String sums,
@@ -87,6 +89,7 @@ final class ReportLines {
             boolean isUnlikeRows,
             @Nullable Boolean skip) {
         this.hasHint = hasHint;
+        quotesLabels = Totals.mayBeQuotedUnder(cells);
         this.isUnlikeRows = isUnlikeRows;
         isInFile = header.lines() > 0;
         this.header = header.content().getBytes(UTF_8);
@@ -283,12 +286,19 @@ final class ReportLines {
     /** Whether the record at {@code at} is a row of totals. Throws unless the client chose to skip such lines. */
     boolean skipsTotalsAt(byte[] text, int at, int end, byte separator, int line) {
         boolean found = !keeps
-                && (Totals.isAt(text, at, end, separator, header[0] == '"')
-                        || (sums.length > 0 && isLine(text, at, end, sums)));
+                && (Totals.isAt(text, at, end, separator, quotesLabels)
+                        || (sums.length > 0 && isLine(text, at, end, sums)))
+                && !(likeExport && text[at] == '"' && endsWithCrlf(text, at, end));
         if (found && !isToldToSkip) {
             throw new CsvFault(line, "the row looks like a report's totals." + CURE);
         }
         return found;
+    }
+
+    /** For a row of totals. */
+    private static boolean endsWithCrlf(byte[] text, int at, int end) {
+        TopRow row = TopRow.read(new Slice(text, at, end), 1, ",", true);
+        return row != null && row.text().latin1().endsWith("\r\n");
     }
 
     private static boolean startsLikeHint(long start) {

@@ -245,8 +245,7 @@ final class Sample {
 
     /** The line of totals that ends a short file, though its label might be a key. Empty if there is none. */
     String lineOfSums() {
-        return Totals.endWithSums(
-                        rows.stream().map(Row::cells).toList(), names.getFirst().quoted())
+        return Totals.endWithSums(rows.stream().map(Row::cells).toList(), Totals.mayBeQuotedUnder(names))
                 ? rows.getLast().source().content()
                 : "";
     }

@@ -73,6 +73,13 @@ final class Totals {
                         || DOUBTFUL_LABEL.matcher(cell).matches());
     }
 
+    /** Whether the header shows that its writer quotes any text, so that quotes don't make a label a value. */
+    static boolean mayBeQuotedUnder(List<Cell> names) {
+        return names.getFirst().quoted()
+                && (names.stream().allMatch(Cell::quoted)
+                        || !CsvExport.quotesName(names.stream().map(Cell::text).toList(), 0));
+    }
+
     /** Whether the last of a file's rows has any kind of label, and then only the sums of at least two rows above it. */
     static boolean endWithSums(List<List<Cell>> rows, boolean quotesAll) {
         if (rows.size() < 3) {
@@ -107,7 +114,7 @@ final class Totals {
         return FIGURE.matcher(text).matches() ? new BigDecimal(text) : null;
     }
 
-    /** @param quotesAll whether the header has quotes too, so that they don't make the label a value */
+    /** @param quotesAll see {@link #mayBeQuotedUnder} */
     static boolean isAt(byte[] text, int at, int end, byte separator, boolean quotesAll) {
         if (!mayStart(Words.get(text, at)) || (text[at] == '"' && !quotesAll)) {
             return false;

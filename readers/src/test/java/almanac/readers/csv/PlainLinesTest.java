@@ -38,11 +38,11 @@ class PlainLinesTest {
 
     private int shortcuts;
 
-    /** Without the option, most texts end early, at a padded key. */
+    /** Without the option, most texts end early, at a padded key, so it takes more of them. */
     @ParameterizedTest
-    @CsvSource({"trim, false, 100000", "skip_lines, 0, 40000"})
-    void theShortcutChangesNoRowLineOrError(String option, String value, int leastShortcuts) {
-        for (int seed = 0; seed < 4500; seed++) {
+    @CsvSource({"trim, false, 4500", "skip_lines, 0, 12000"})
+    void theShortcutChangesNoRowLineOrError(String option, String value, int seeds) {
+        for (int seed = 0; seed < seeds; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
             String separator = seed % 5 == 0 ? "\t" : ",";
             Dialect dialect = CsvOptions.dialect(Map.of(option, value), Compression.NONE);
@@ -57,7 +57,7 @@ class PlainLinesTest {
 
             assertThat(read(columns, text, true)).as("seed %d", seed).isEqualTo(read(columns, text, false));
         }
-        assertThat(shortcuts).isGreaterThan(leastShortcuts);
+        assertThat(shortcuts).isGreaterThan(100_000);
     }
 
     private List<Object> read(RowReader.Columns columns, byte[] text, boolean takesShortcut) {

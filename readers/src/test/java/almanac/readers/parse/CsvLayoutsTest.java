@@ -4,6 +4,7 @@ import static almanac.readers.parse.Uploads.body;
 import static almanac.readers.parse.Uploads.refusal;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -617,6 +618,8 @@ class CsvLayoutsTest {
                 arguments(List.of("k"), List.of("3 rows in set (" + "x".repeat(108) + ")")),
                 arguments(List.of("k"), List.of("#TYPE a")),
                 arguments(List.of("k", "v"), List.of("Total", "3")),
+                arguments(List.of("Region, state", "n"), List.of("Total", "3")),
+                arguments(List.of("Region, state", "Sales, net"), List.of("Total", "3")),
                 arguments(List.of("name", "type"), List.of("text", "type")),
                 arguments(List.of("0"), List.of("0")),
                 arguments(List.of("0", "1"), List.of("0", "1")),
@@ -631,6 +634,42 @@ class CsvLayoutsTest {
         byte[] rows = CsvExport.rows(schema, List.of(row.getFirst().getBytes(UTF_8)), List.of(Cells.encode(cells)));
         assertThat(read((new String(CsvExport.header(schema), UTF_8) + new String(rows, UTF_8)).getBytes(UTF_8), "", 9))
                 .isEqualTo(new Table(columns, Map.of(row.getFirst(), cells)));
+    }
+
+    @Test
+    void exportWhoseLastRowAddsUpTheOthersComesBackUnderAnyHeader() {
+        Map<String, List<String>> rows = Map.of("1a", List.of("1"), "2b", List.of("2"), "Totaal", List.of("3"));
+        List<String> keys = List.of("1a", "2b", "Totaal");
+        for (List<String> columns : List.of(List.of("Region, state", "n"), List.of("Region, state", "Sales, net"))) {
+            Schema schema = new Schema(columns, 0);
+            byte[] lines = CsvExport.rows(
+                    schema,
+                    keys.stream().map(key -> key.getBytes(UTF_8)).toList(),
+                    keys.stream()
+                            .map(key -> Cells.encode(requireNonNull(rows.get(key))))
+                            .toList());
+            String file = new String(CsvExport.header(schema), UTF_8) + new String(lines, UTF_8);
+
+            assertThat(read(file.getBytes(UTF_8), "", 9)).isEqualTo(new Table(columns, rows));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"Region\",\"n\"",
+                "\"Region\",2024",
+                "\"Region, state\",\"n\"",
+                "\"Region, state\",\"Sales, net\""
+            })
+    void quotedTotalsAreRefusedWhereTheWriterQuotesAnyText(String header) {
+        for (String end : List.of("\n", "\r\n")) {
+            for (String label : List.of("Total", "Totaal")) {
+                String file = String.join(end, header, "\"1a\",1", "\"2b\",2", '"' + label + "\",3", "");
+
+                assertThat(refusal(() -> read(file.getBytes(UTF_8), "", 9))).hasMessageContaining("totals");
+            }
+        }
     }
 
     @Test

@@ -13,6 +13,7 @@ import almanac.engine.port.RowParser;
 import almanac.format.cells.Cells;
 import almanac.format.cells.Schema;
 import almanac.readers.parquet.ParquetExport;
+import almanac.reference.KnownBug;
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -67,10 +68,16 @@ class ParquetTest {
     }
 
     @Test
-    void oddNumbersHaveAnotherSpellingThanDuckDbsButItsValues() throws IOException {
+    @KnownBug("files-9")
+    void oddNumbersAreSpelledAsDuckDbSpellsThem() throws IOException {
+        assertThat(parse(file("duckdb-spellings.parquet")).rows())
+                .containsExactly(List.of("a", ".075", "764394432.0", "5e-324"));
+    }
+
+    @Test
+    void oddNumbersHaveDuckDbsValues() throws IOException {
         List<String> row = parse(file("duckdb-spellings.parquet")).rows().getFirst();
 
-        assertThat(row).containsExactly("a", "0.075", "764394430.0", "4.9e-324");
         assertThat(new BigDecimal(row.get(1))).isEqualTo(".075");
         assertThat(Float.parseFloat(row.get(2))).isEqualTo(Float.parseFloat("764394432.0"));
         assertThat(Double.parseDouble(row.get(3))).isEqualTo(Double.parseDouble("5e-324"));
