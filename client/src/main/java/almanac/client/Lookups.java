@@ -122,7 +122,7 @@ public final class Lookups implements AutoCloseable {
      * outage takes a folder that has them. It fails if the token may not read the tenant.
      */
     public CompletableFuture<Void> keepLocal(String tenant) {
-        if (tenant.isEmpty() || tenant.contains("/") || tenant.contains(" ") || !ExactText.isWhole(tenant)) {
+        if (tenant.isEmpty() || tenant.chars().anyMatch(c -> c == '/' || c <= ' ') || !ExactText.isWhole(tenant)) {
             throw new IllegalArgumentException("'" + tenant + "' is not a tenant's name.");
         }
         return local == null ? CompletableFuture.completedFuture(null) : local.keeper.keep(tenant);

@@ -41,7 +41,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -262,12 +261,11 @@ class LocalTablesTest extends ApiContract {
     }
 
     @Test
-    @KnownBug("java4-10")
     void tenantWithALinesEndInItsNameIsRefused() {
         Lookups lookups = client(admin.token()).openLookups(LOCAL);
 
         assertThatThrownBy(() -> lookups.keepLocal(tenantName + "\r").get(3, TimeUnit.SECONDS))
-                .isNotInstanceOf(TimeoutException.class);
+                .isInstanceOf(IllegalArgumentException.class);
     }
 
     @Test
