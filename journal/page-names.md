@@ -12,4 +12,7 @@ The page names columns by their names, and a name may pass to another column whi
 
 The restore of a dropped table makes no step in that log. A first attempt refused every write across any restore or drop, and broke a test in which a draft is saved by its labels into a new table of the same name. Now a restore counts only for columns that have a step.
 
+The check must still hold when the write is committed. `unchanged_since` ensured that at first, but any merge fails it, so [no cell could be saved beside a feed](bugs/gaps-in-the-fixes-of-inputs.md). A write now has the row's ETag and `if_columns`, which only a change of columns or a restore fails.
+The description has its tag only from level 7, so the page needs no trial request to learn whether every node takes it.
+
 A node of 0.4.0 doesn't give the field. The page then goes by `replaced_at`, which refuses more.

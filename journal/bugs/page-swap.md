@@ -19,15 +19,13 @@ The page checked only that a name still existed. An ETag doesn't help, since a s
 ## Fix
 
 A table's description has `columns_named_at`: for each column, a version from which it has had its name. The page keeps the version in which its user saw a name, and `names.js` compares the two before any write that names a column.
-All rows are written by `Table.edit`, with `unchanged_since` no later than that check, so a change of columns in between fails the write.
-
-A change of columns and a rule take no such condition, so the page checks them before and after. [A swap that comes while such a request is on its way](page-swap-on-the-way.md) is left.
+The write that follows gives the description's `columns_tag` as [a condition](page-swap-on-the-way.md), so a change of columns in between fails it. An undo, and any write of rows before level 7, gives `unchanged_since` instead.
 
 [The decision](../page-names.md) has the options.
 
 ## Cost
 
-A save reads the description if the table has moved since the last reading. A merge between a save's reading and its write makes it start over, at most eight times.
+A save reads the description if the table has moved since the last reading. Before level 7, a merge between a save's reading and its write makes it start over, at most eight times.
 After a restore or the undo of a file, what was typed before is refused for columns that have ever been added or renamed.
 
 ## Test

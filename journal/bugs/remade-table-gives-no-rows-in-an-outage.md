@@ -17,7 +17,7 @@ The fix of client4-5 brought it. Only a `GET T` ended what the client knew of th
 
 ## Fix
 
-A denial now has a time, and ends with any version that was the table's present one after that time. Four things give one: a `GET T`, a write under a key that the client has just made, a `fresh` frame for a local table, and rows that aren't stale and were asked for over 6 s later. One case has none of these, and [stays open](remade-table-first-read-from-a-stale-copy.md).
+A denial now has a time, and ends with any version that was the table's present one after that time. Four things give one: a `GET T`, a write under a key that the client has just made, a `fresh` frame for a local table, and rows that aren't stale and were asked for over 6 s later. One case has none of these, and has [a fix of its own](remade-table-first-read-from-a-stale-copy.md).
 
 ## Test
 

@@ -25,4 +25,4 @@ The client noted a denial only for a table of which it had seen a version, since
 
 ## Cost
 
-Up to about 8 MB for each client, and a short lock for each `table_not_found` from a node. A table that appears within 6 s of a denial costs one `GET T`. [One case in outages](remade-table-first-read-from-a-stale-copy.md) now also meets tables that were looked up before they were first made.
+Up to about 8 MB for each client, and a short lock for each `table_not_found` from a node. A table that appears within 6 s of a denial costs one `GET T`. It widened [a refusal in outages](remade-table-first-read-from-a-stale-copy.md), whose fix leaves `Denials` only the answers that have no version.

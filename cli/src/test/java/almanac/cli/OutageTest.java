@@ -7,6 +7,7 @@ import static almanac.cli.LocalReads.awaitLocal;
 import static almanac.cli.LocalReads.codeOf;
 import static almanac.cli.LocalReads.holds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
@@ -18,13 +19,13 @@ import almanac.client.EnrichmentPlan;
 import almanac.client.LookupOptions;
 import almanac.client.Lookups;
 import almanac.client.Query;
+import almanac.client.RefusedException;
 import almanac.client.Rows;
 import almanac.client.Table;
 import almanac.client.TableName;
 import almanac.client.Token;
 import almanac.client.TokenOptions;
 import almanac.engine.core.Role;
-import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.PointerService;
 import java.io.IOException;
@@ -135,19 +136,29 @@ class OutageTest {
     }
 
     @Test
-    @KnownBug("remade-table-first-read-from-a-stale-copy")
     void tableThatWasMadeAgainAnswersThoughItsFirstLookupFindsOnlyStaleCopies() throws Exception {
-        Lookups told = client(cluster.config().adminToken()).openLookups();
+        String token = cluster.config().adminToken();
+        TableName later = new TableName("other", "later");
+        Lookups told = client(token).openLookups();
+        Almanac overHttp = Almanac.connect(
+                cluster.config().with(Role.SERVE).getFirst().url().toString(), token);
+        clients.add(overHttp);
+        await(told, new Query(later, List.of("db")), rows -> codeOf(rows).equals("table_not_found") && !rows.stale());
+        assertThatThrownBy(() -> overHttp.table(later).info()).isInstanceOf(RefusedException.class);
+        admin.table(later).replace(Csv.of("host,team\ndb,gold\n"));
         long version = dropAndMakeAgain(told);
         cluster.kill("serve-2");
         Lookups other = admin.openLookups();
         Query query = new Query(ELSEWHERE, List.of("db"), version);
         await(other, query, rows -> rows.failure().isEmpty());
+        await(other, new Query(later, List.of("db"), 1), rows -> rows.failure().isEmpty());
 
         cluster.kill(cluster.config().with(Role.POINTER).getFirst().id());
         await(other, query, rows -> rows.failure().isEmpty() && rows.stale());
 
-        assertThat(codeOf(ask(told, ELSEWHERE, "db"))).isEmpty();
+        assertThat(ask(told, ELSEWHERE, "db").value(0, "team")).isEqualTo("gold");
+        assertThat(ask(told, later, "db").value(0, "team")).isEqualTo("gold");
+        assertThat(overHttp.table(later).get("db").stale()).isTrue();
     }
 
     @Test

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Almanac implements AutoCloseable {
-    private final Transport transport;
+    final Transport transport;
     final SeenVersions seen;
     private final Set<Lookups> opened = ConcurrentHashMap.newKeySet();
     private @Nullable Lookups ofEnrichers;

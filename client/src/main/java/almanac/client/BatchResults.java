@@ -13,6 +13,7 @@ final class BatchResults {
     private static final int KIND = 3;
     private static final int STALE = 4;
     private static final int COLUMNS_FOLLOW = 8;
+    private static final int NEVER_MADE = 8;
     private static final int REMEMBERED_COLUMNS = 4096;
 
     /** By digest, so that tables with the same columns share them. */
@@ -64,7 +65,7 @@ final class BatchResults {
                 yield rows(in, query, keys, version, stale, columns);
             }
             case LATER -> null;
-            case NO_TABLE -> Rows.noTable(query, stale);
+            case NO_TABLE -> (flags & NEVER_MADE) == 0 ? Rows.noTable(query, stale) : Rows.neverMade(query, stale);
             default -> Rows.failed(query, problem(in.text()));
         };
     }

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * When a current node last said that a table doesn't exist, for the tables of which the client has seen no version. Events may hold any
+ * When a current node last said that a table doesn't exist without giving the drop's version, for the tables of which the client has seen no version. Events may hold any
  * number of such names, of any length. So it keeps only hashes, and only so many, and errs toward a later time. Its times are those of
  * {@link KnownTable#now}. Any thread may read, but only one at a time may write.
  */

@@ -14,6 +14,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Conversions between JSON and plain values. */
 final class Json {
+    static final String DROPPED_AT = "dropped_at";
+
     /** Column names stay out of Jackson's shared table of names, which fails when too many hash alike. */
     private static final JsonMapper MAPPER = new JsonMapper(JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
@@ -35,8 +37,15 @@ final class Json {
 
     /** An error in the API's shape, made cheaply enough for each lookup of a missing table. */
     static JsonTree error(String code, String message, @Nullable Boolean stale) {
+        return error(code, message, stale, KnownTable.UNTOLD);
+    }
+
+    static JsonTree error(String code, String message, @Nullable Boolean stale, long droppedAt) {
         ObjectNode reply = JsonNodeFactory.instance.objectNode();
-        reply.putObject("error").put("code", code).put("message", message);
+        ObjectNode error = reply.putObject("error").put("code", code).put("message", message);
+        if (droppedAt != KnownTable.UNTOLD) {
+            error.put(DROPPED_AT, droppedAt);
+        }
         return new JsonTree(stale == null ? reply : reply.put("stale", stale));
     }
 

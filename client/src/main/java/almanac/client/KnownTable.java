@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class KnownTable {
     static final long NEVER = Long.MIN_VALUE;
 
+    /** In place of the version of a drop. */
+    static final long UNTOLD = -1;
+
     private static final long ORIGIN_NANOS = System.nanoTime();
 
     /** Rows that aren't stale have all that was committed this long ago. A second is added for the drift of clocks. */
@@ -20,6 +23,10 @@ final class KnownTable {
             AtomicLongFieldUpdater.newUpdater(KnownTable.class, "seen");
     private static final AtomicLongFieldUpdater<KnownTable> DENIED_AT =
             AtomicLongFieldUpdater.newUpdater(KnownTable.class, "deniedAtNanos");
+    private static final AtomicLongFieldUpdater<KnownTable> UNTOLD_AT =
+            AtomicLongFieldUpdater.newUpdater(KnownTable.class, "untoldAtNanos");
+    private static final AtomicLongFieldUpdater<KnownTable> DROPPED_AT =
+            AtomicLongFieldUpdater.newUpdater(KnownTable.class, "droppedAt");
     private static final AtomicLongFieldUpdater<KnownTable> CURRENT_AS_OF =
             AtomicLongFieldUpdater.newUpdater(KnownTable.class, "currentAsOfNanos");
 
@@ -46,6 +53,12 @@ final class KnownTable {
     /** When a current node last said that there is no such table. */
     private volatile long deniedAtNanos;
 
+    /** When one last said so without the drop's version. */
+    private volatile long untoldAtNanos;
+
+    /** The highest version that the others have given. */
+    private volatile long droppedAt;
+
     /** {@link #seen} covers all that was committed before this. It is kept up only while the table is denied. */
     private volatile long currentAsOfNanos = NEVER + 1;
 
@@ -55,6 +68,7 @@ final class KnownTable {
         this.tenant = name.tenantNumber();
         this.nameBytes = ExactText.utf8(name.toString());
         this.deniedAtNanos = deniedAtNanos;
+        this.untoldAtNanos = deniedAtNanos;
     }
 
     /** The clock by which denials are dated. Unlike {@link LocalClock}, it never runs ahead. */
@@ -79,18 +93,24 @@ final class KnownTable {
     }
 
     /**
-     * Whether it was last said to be dropped. Nothing tells the drop's version, so any rows may be from a copy that has missed it. They count
-     * only once some version is known to have been the table's present one since. Read this before {@link #seen}.
+     * Whether it was last said to be dropped, so that rows may be from a copy that has missed that. It ends with a version above the drop's,
+     * if that was told, or with one that is known to have been the table's present one since. Read this before {@link #seen}.
      */
     boolean isDenied() {
-        return deniedAtNanos >= currentAsOfNanos;
+        return deniedAtNanos >= currentAsOfNanos && (untoldAtNanos >= currentAsOfNanos || seen <= droppedAt);
     }
 
     boolean wasEverDenied() {
         return deniedAtNanos != NEVER;
     }
 
+    void noteDropped(long version, long atNanos) {
+        DROPPED_AT.accumulateAndGet(this, version, Math::max);
+        DENIED_AT.accumulateAndGet(this, atNanos, Math::max);
+    }
+
     void noteDenied(long atNanos) {
+        UNTOLD_AT.accumulateAndGet(this, atNanos, Math::max);
         DENIED_AT.accumulateAndGet(this, atNanos, Math::max);
     }
 
@@ -104,6 +124,9 @@ final class KnownTable {
 
     /** Notes rows that may have been asked for while it was denied. Returns whether they are known to be from after the drop. */
     boolean admits(long version, boolean isStale, long askedAtNanos) {
+        if (droppedAt > 0 && version > droppedAt) {
+            saw(version);
+        }
         if (!isStale) {
             noteCurrent(version, askedAtNanos - FRESH_NANOS);
         }

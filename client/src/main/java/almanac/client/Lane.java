@@ -296,7 +296,7 @@ final class Lane {
             if (!rows.isNoTable() || rows.stale()) {
                 return false;
             }
-            seen.noteDenied(whole.batch.queries[index].table());
+            seen.noteDropped(whole.batch.queries[index].table(), rows.droppedAt());
         } else {
             KnownTable table = whole.batch.tables[index];
             if (table == null
@@ -334,7 +334,7 @@ final class Lane {
             repeat(lookup, 0);
         } else if (settle(lookup)) {
             if (problem != null && !rows.stale()) {
-                seen.noteDenied(lookup.query.table());
+                seen.noteDropped(lookup.query.table(), rows.droppedAt());
             }
             lookup.answer(rows);
         }

@@ -39,6 +39,7 @@ final class LocalTables {
     private static final int MOST_CANDIDATES = 50_000;
 
     private static final double FORGOTTEN_SCORE = 0.1;
+    private static final long CONFIRM_MILLIS = 10_000;
     private static final int MOST_SHAPES = 10_000;
 
     final Loop loop;
@@ -60,6 +61,7 @@ final class LocalTables {
     @Nullable
     String identity;
 
+    private final Transport transport;
     private final SeenVersions seen;
     private final Routes routes;
     private final FollowLinks links;
@@ -76,6 +78,7 @@ final class LocalTables {
 
     /** Any thread. */
     LocalTables(Transport transport, Routes routes, LookupOptions options, boolean ownsKnownTables) {
+        this.transport = transport;
         this.seen = transport.seen();
         this.routes = routes;
         this.leaseMillis = options.localLeaseMillis();
@@ -242,6 +245,20 @@ final class LocalTables {
             long nowNanos = KnownTable.now();
             long ageMillis = LocalClock.now() + 1 - asOfMillis;
             seen.noteCurrent(name, version, nowNanos - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+        }
+    }
+
+    /** A list that lacks a table gives no version. So one is asked for once it appears, which may be impossible by its first lookup. */
+    void confirmIfDenied(TableName name) {
+        if (seen.isDenied(name)) {
+            long askedAtNanos = KnownTable.now();
+            CompletableFuture<Response> reply = transport.attempt(Call.describing(name), transport.choose(List.of()));
+            loop.schedule(() -> reply.cancel(true), CONFIRM_MILLIS, TimeUnit.MILLISECONDS);
+            var unused = reply.thenAccept(response -> {
+                if (response.isSuccess()) {
+                    seen.noteCurrent(name, response.json().required("version").asLong(), askedAtNanos);
+                }
+            });
         }
     }
 

@@ -116,7 +116,13 @@ final class LocalTenant extends Followed {
     private void adopt(Listing next) {
         offered = null;
         listedAtNanos = KnownTable.now();
+        Listing last = listing;
         listing = next;
+        if (last != null) {
+            next.tables().stream()
+                    .filter(table -> !last.tables().contains(table))
+                    .forEach(table -> owner.confirmIfDenied(new TableName(tenant, table)));
+        }
         owner.listed(this, next);
     }
 }

@@ -50,6 +50,11 @@ public record Problem(int status, JsonTree json) implements Reply {
         return json.path("stale").asBoolean(false);
     }
 
+    /** For {@code table_not_found}: the version of the drop, 0 if there has never been such a table, or {@link KnownTable#UNTOLD}. */
+    long droppedAt() {
+        return detail(Json.DROPPED_AT).asLong(KnownTable.UNTOLD);
+    }
+
     /** A further field of the error, such as {@code line}; a missing node if there is none. */
     public JsonTree detail(String field) {
         return json.path("error").path(field);

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts one connection's bytes into replies. It resumes a long reply at its last whole row. Not thread-safe. */
@@ -30,6 +32,7 @@ final class RespReader {
     static final int MAX_REPLY_BYTES = 256 << 20;
     private static final int IDLE_BYTES = 128 << 10;
     private static final int LABELS = 3;
+    private static final Pattern DROPPED = Pattern.compile(" " + Json.DROPPED_AT + "=([0-9]{1,18})$");
     private static final String STALE = " stale=1";
     private static final String FRESH = " stale=0";
     private static final int REMEMBERED_HEADERS = 256;
@@ -146,7 +149,13 @@ final class RespReader {
         boolean labelled = code.equals("TABLE_NOT_FOUND") && (stale || line.endsWith(FRESH));
         int messageEnd = line.length() - (labelled ? STALE.length() : 0);
         String message = line.substring(Math.min(space + 1, messageEnd), messageEnd);
-        return new Problem(0, Json.error(code.toLowerCase(Locale.ROOT), message, labelled ? stale : null));
+        long droppedAt = KnownTable.UNTOLD;
+        Matcher dropped = DROPPED.matcher(message);
+        if (labelled && dropped.find()) {
+            droppedAt = Long.parseLong(dropped.group(1));
+            message = message.substring(0, dropped.start());
+        }
+        return new Problem(0, Json.error(code.toLowerCase(Locale.ROOT), message, labelled ? stale : null, droppedAt));
     }
 
     private Partial labels(RespCursor cursor, int keys) {

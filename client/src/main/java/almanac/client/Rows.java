@@ -24,6 +24,8 @@ public final class Rows {
     /** Missing tables are common, so the error that names one is made only if it is asked for. */
     private static final Problem NO_TABLE = Problem.of(0, NO_TABLE_CODE, "");
 
+    private static final Problem NEVER_MADE = new Problem(0, Json.error(NO_TABLE_CODE, "", null, 0));
+
     private final Query query;
     private final long version;
     private final boolean stale;
@@ -81,6 +83,10 @@ public final class Rows {
         return new Rows(query, 0, stale, false, Columns.NONE, NO_CELLS, NO_ROW, NO_TABLE);
     }
 
+    static Rows neverMade(Query query, boolean stale) {
+        return new Rows(query, 0, stale, false, Columns.NONE, NO_CELLS, NO_ROW, NEVER_MADE);
+    }
+
     static Rows ofLocal(Query query, long version, boolean stale, Columns columns, byte[] cells, int[] rowAt) {
         return new Rows(query, version, stale, true, columns, cells, rowAt, null);
     }
@@ -114,7 +120,16 @@ public final class Rows {
 
     @SuppressWarnings("ReferenceEquality") // The same object spares a look into its JSON.
     boolean isNoTable() {
-        return problem != null && (problem == NO_TABLE || problem.code().equals(NO_TABLE_CODE));
+        return problem != null
+                && (problem == NEVER_MADE
+                        || problem == NO_TABLE
+                        || problem.code().equals(NO_TABLE_CODE));
+    }
+
+    /** Of a table that is missing. See {@link Problem#droppedAt}. */
+    @SuppressWarnings("ReferenceEquality") // As above.
+    long droppedAt() {
+        return problem == NEVER_MADE ? 0 : problem == null ? KnownTable.UNTOLD : problem.droppedAt();
     }
 
     /** The answer for one of its keys. */

@@ -42,7 +42,7 @@ final class SeenVersions {
         }
     }
 
-    /** Null unless the client has seen a version of it. */
+    /** Null unless the client has seen a version of it, if only that of its drop. */
     @Nullable
     KnownTable find(TableName name) {
         @Nullable KnownTable[] all = slots;
@@ -81,7 +81,7 @@ final class SeenVersions {
         return found;
     }
 
-    /** Only for a table that exists, since its record stays. */
+    /** Only for a table that exists or did, since its record stays. */
     KnownTable known(TableName name) {
         KnownTable table = find(name);
         return table != null ? table : add(name);
@@ -171,16 +171,24 @@ final class SeenVersions {
     /** Notes what a failure says of a table. */
     void noteIfDenied(TableName table, Problem problem) {
         if (problem.code().equals("table_not_found") && !problem.stale()) {
-            noteDenied(table);
+            noteDropped(table, problem.droppedAt());
         }
     }
 
-    /** A current node has said that there is no such table. */
-    void noteDenied(TableName table) {
-        noteDenied(table, KnownTable.now());
+    /** A current node has said that there is no such table. If there has never been one, no copy can have old rows of it. */
+    void noteDropped(TableName table, long droppedAt) {
+        if (droppedAt == KnownTable.UNTOLD) {
+            noteDenied(table, KnownTable.now());
+        } else if (droppedAt > 0) {
+            known(table).noteDropped(droppedAt, KnownTable.now());
+        }
     }
 
-    /** @param atNanos by {@link KnownTable#now} */
+    /**
+     * The same without the drop's version, as from a tenant's list.
+     *
+     * @param atNanos by {@link KnownTable#now}
+     */
     void noteDenied(TableName table, long atNanos) {
         KnownTable known = find(table);
         if (known != null) {

@@ -1,15 +1,18 @@
 package almanac.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.client.FakeHttpNode.Answer;
+import almanac.reference.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A client has seen version 1. The table is edited at 2, dropped at 3 and made again at 4, while some copies stay at 2. */
@@ -115,6 +118,96 @@ class DropsTest extends FakeCluster {
     }
 
     @Test
+    void staleRowsCountIfTheyAreAboveTheDropsVersionAndOnlyThen() {
+        lookups = almanac.openLookups(PATIENT.withDeadline(Duration.ofMinutes(1)));
+        copies.forEach(copy -> copy.errorsByTable.put("acme/prices", "TABLE_NOT_FOUND Gone. dropped_at=3 stale=0"));
+        assertThat(lookups.getAll(List.of(query("k")))
+                        .get(0)
+                        .failure()
+                        .orElseThrow()
+                        .problem()
+                        .message())
+                .isEqualTo("Gone.");
+
+        copies.forEach(copy -> copy.stale = true);
+        setCopiesTo(2);
+        CompletableFuture<List<Rows>> later = lookups.getAllAsync(Collections.nCopies(20, query("k")));
+        await(() -> later.isDone() || descriptions() > 1);
+        assertThat(later).isNotDone();
+
+        setCopiesTo(4);
+        assertThat(later.join()).allMatch(rows -> rows.version() == 4 && rows.stale());
+    }
+
+    @Test
+    void readsOverHttpGoByTheHighestDropAndByNoneIfOneWasNotTold() {
+        Table prices = almanac.table(PRICES);
+        for (long version : List.of(5, 3)) {
+            ofCopy = new Answer(
+                    404, Json.error("table_not_found", "", null, version).toString(), Map.of());
+            assertThatThrownBy(() -> prices.get("k")).isInstanceOf(RefusedException.class);
+        }
+        ofDescription = ofCopy;
+        ofCopy = staleRowsAt(4);
+        assertThatThrownBy(() -> prices.get("k")).isInstanceOf(RefusedException.class);
+        ofCopy = staleRowsAt(6);
+        assertThat(prices.get("k").version()).isEqualTo(6);
+
+        ofCopy = NO_TABLE;
+        assertThatThrownBy(() -> prices.get("k")).isInstanceOf(RefusedException.class);
+        ofCopy = staleRowsAt(7);
+        assertThatThrownBy(() -> prices.get("k")).isInstanceOf(RefusedException.class);
+    }
+
+    @Test
+    void namesThatNeverHadATableTakeNoMemoryAndPutNoTableInDoubt() {
+        for (int name = 0; name < 2 * Denials.MOST_KEPT; name++) {
+            almanac.seen.noteDropped(new TableName("tenant" + name, "prices"), 0);
+        }
+
+        assertThat(almanac.seen.find(new TableName("tenant1", "prices"))).isNull();
+        ofCopy = staleRowsAt(2);
+        assertThat(almanac.table(PRICES).get("k").version()).isEqualTo(2);
+    }
+
+    @Test
+    void tableThatAListLackedIsDescribedOnceItAppearsThere() {
+        try (Routes routes = new Routes(almanac, almanac.seen, null)) {
+            LocalTables tables = new LocalTables(almanac.transport, routes, LookupOptions.LOCAL, false);
+            LocalTenant tenant = tables.tenantOf("acme");
+            tenant.take(listOf("hosts"));
+            almanac.seen.noteDenied(PRICES, tenant.listedAtNanos);
+            ofDescription = rowsAt(4);
+
+            tenant.take(listOf("hosts", "prices"));
+
+            await(() -> !almanac.seen.isDenied(PRICES));
+            tables.tryClose();
+        }
+        ofDescription = NO_TABLE;
+        ofCopy = staleRowsAt(4);
+        assertThat(almanac.table(PRICES).get("k").version()).isEqualTo(4);
+    }
+
+    private static FollowFrame listOf(String... tables) {
+        List<Object> names = Stream.of(tables)
+                .<Object>map(name -> new BinaryReader(ExactText.utf8(name), 0, name.length()))
+                .toList();
+        return new FollowFrame(List.of("tables", "acme/*", 1L, new FollowFrame(names)));
+    }
+
+    @Test
+    @KnownBug("remade-table-first-read-from-a-stale-copy")
+    void manyNamesThatListsLackPutNoOtherTableInDoubt() {
+        for (int name = 0; name < 2 * Denials.MOST_KEPT; name++) {
+            almanac.seen.noteDenied(new TableName("acme", "junk" + name), KnownTable.now());
+        }
+
+        ofCopy = staleRowsAt(2);
+        assertThatCode(() -> almanac.table(PRICES).get("k")).doesNotThrowAnyException();
+    }
+
+    @Test
     void namesThatAreForgottenToSaveMemoryStillCountAsDropped() {
         ofCopy = NO_TABLE;
         assertThatThrownBy(() -> almanac.table(PRICES).get("k")).isInstanceOf(RefusedException.class);
@@ -122,7 +215,7 @@ class DropsTest extends FakeCluster {
         assertThat(almanac.seen.isDenied(neverMissing)).isFalse();
 
         for (int name = 0; name < 2 * Denials.MOST_KEPT; name++) {
-            almanac.seen.noteDenied(new TableName("tenant" + name, "prices"));
+            almanac.seen.noteDenied(new TableName("tenant" + name, "prices"), KnownTable.now());
         }
 
         assertThat(almanac.seen.isDenied(neverMissing)).isTrue();

@@ -114,7 +114,7 @@ public final class Directory {
         if (pointer == null || placement == null) {
             return null;
         }
-        return pointer.exists() ? new Whereabouts(true, placement.present().holders()) : Whereabouts.NOWHERE;
+        return pointer.exists() ? new Whereabouts(placement) : Whereabouts.ofMissing(catalog, pointer);
     }
 
     /** Throws {@code UNAVAILABLE} if nobody can tell. Tasks only. */

@@ -78,7 +78,7 @@ public final class PurgeOperations {
                     runs,
                     purge.guards().getFirst().generation());
             return purge.isUnused()
-                    ? new Outcome.Refused(draft.name().notFound().problem())
+                    ? new Outcome.Refused(draft.name().notFound(table.version()).problem())
                     : new Outcome.Erased(runs.first(), table.version());
         });
     }

@@ -6,6 +6,9 @@ import java.util.Map;
 
 /** A tenant's table. Names never become paths, but are kept plain so that they are safe in URLs, headers and logs. */
 public record TableName(String tenant, String table) {
+    /** In {@code table_not_found}. It lets a client tell a new table's rows from those of a copy that has missed the drop. */
+    public static final String DROPPED_AT = "dropped_at";
+
     private static final int MAX_CHARS = 128;
 
     public TableName {
@@ -38,6 +41,11 @@ public record TableName(String tenant, String table) {
 
     public AlmanacException notFound() {
         return new AlmanacException(notFound(Map.of()));
+    }
+
+    /** @param droppedAt a version at which it has no rows, or 0 if it has never had a version */
+    public AlmanacException notFound(long droppedAt) {
+        return new AlmanacException(notFound(Map.of(DROPPED_AT, droppedAt)));
     }
 
     public Problem notFound(Map<String, Object> details) {

@@ -2,6 +2,7 @@ package almanac.engine.lookup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.format.bytes.Words;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
@@ -9,10 +10,12 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
- * A set of names in a fixed room, which forgets some when it is crowded. A hash finds a name, and its bytes decide. Any thread may
+ * Names, each with a number, in a fixed room, which forgets some when it is crowded. A hash finds a name, and its bytes decide. Any thread may
  * search, and one at a time change it.
  */
 final class AbsentNames {
+    static final long NONE = Long.MIN_VALUE;
+
     private static final int WAYS = 8;
     private static final int MOST_SLOTS = 1 << 20;
     private static final long EMPTY = 0;
@@ -25,6 +28,7 @@ final class AbsentNames {
 
     private final Hasher64 hasher;
     private final AtomicLongArray hashes;
+    /** Each is followed by its number, so that one read gives both. */
     private final AtomicReferenceArray<byte[]> names;
 
     /** What is left for the names' own bytes. */
@@ -42,21 +46,27 @@ final class AbsentNames {
         roomBytes = Math.max(0, mostBytes - (long) SLOT_BYTES * slots);
     }
 
-    boolean contains(String name) {
-        return slotOf(name.getBytes(UTF_8)) >= 0;
+    /** Or {@link #NONE}. */
+    long numberOf(String name) {
+        byte[] bytes = name.getBytes(UTF_8);
+        int slot = slotOf(bytes);
+        byte[] entry = slot < 0 ? NO_NAME : names.get(slot);
+        return isOf(entry, bytes) ? Words.get(entry, bytes.length) : NONE;
     }
 
-    void add(String name) {
+    void add(String name, long number) {
         byte[] bytes = name.getBytes(UTF_8);
         if (slotOf(bytes) >= 0) {
             return;
         }
+        byte[] entry = Arrays.copyOf(bytes, bytes.length + Long.BYTES);
+        Words.set(entry, bytes.length, number);
         long hash = hashOf(bytes);
         int slot = firstSlot(hash) + Math.floorMod(displaced++, WAYS);
         for (int other = firstSlot(hash); other < firstSlot(hash) + WAYS; other++) {
             slot = hashes.get(other) == EMPTY ? other : slot;
         }
-        set(slot, hash, bytes);
+        set(slot, hash, entry);
         while (roomBytes < 0) {
             set(Math.floorMod(displaced++, hashes.length()), EMPTY, NO_NAME);
         }
@@ -78,11 +88,15 @@ final class AbsentNames {
     private int slotOf(byte[] name) {
         long hash = hashOf(name);
         for (int slot = firstSlot(hash), end = slot + WAYS; slot < end; slot++) {
-            if (hashes.get(slot) == hash && Arrays.equals(names.get(slot), name)) {
+            if (hashes.get(slot) == hash && isOf(names.get(slot), name)) {
                 return slot;
             }
         }
         return -1;
+    }
+
+    private static boolean isOf(byte[] entry, byte[] name) {
+        return entry.length == name.length + Long.BYTES && Arrays.equals(entry, 0, name.length, name, 0, name.length);
     }
 
     private int firstSlot(long hash) {

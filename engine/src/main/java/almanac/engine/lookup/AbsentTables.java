@@ -13,6 +13,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Signal;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,8 @@ final class AbsentTables {
     private static final long STALE_MILLIS = 5000;
     private static final long RETRY_MILLIS = 200;
     private static final long NEVER = Long.MAX_VALUE / 2;
-    private static final Map<String, Object> STALE = Map.of("stale", true);
-    private static final Map<String, Object> FRESH = Map.of("stale", false);
+    /** In place of a {@link Whereabouts#droppedAt} that is null. */
+    private static final long UNTOLD = -1;
 
     private final Scheduler scheduler;
     private final Catalog catalog;
@@ -41,7 +42,7 @@ final class AbsentTables {
 
     /**
      * The names that were absent after a barrier, and of which the feed has said nothing since. One that is forgotten only costs
-     * another barrier.
+     * another barrier. Each has its {@link Whereabouts#droppedAt}.
      */
     private volatile @Nullable AbsentNames sure;
 
@@ -82,10 +83,11 @@ final class AbsentTables {
     Problem known(TableName table) {
         long labelMillis = asOfMillis;
         long now = scheduler.monotonicMillis();
-        boolean isChecked = isSure(table, now);
+        long droppedAt = surelyDroppedAt(table, now);
+        boolean isChecked = droppedAt != AbsentNames.NONE;
         return floors.maySurelyDeny(table)
                         && (isChecked || (catalog.servesLookups() && isCutOff(now) && seemsAbsent(table)))
-                ? notFound(table, isChecked ? labelMillis : -NEVER, now)
+                ? notFound(table, droppedAt, isChecked ? labelMillis : -NEVER, now)
                 : null;
     }
 
@@ -104,18 +106,22 @@ final class AbsentTables {
             certain = passed.awaitUntil(scheduler, () -> lastPassed >= barrier, millis);
         }
         long labelMillis = certain || isSure(table, scheduler.monotonicMillis()) ? asOfMillis : -NEVER;
-        if (!directory.find(table, deadline.endMillis()).exists()) {
+        Whereabouts found = directory.find(table, deadline.endMillis());
+        if (!found.exists()) {
             if (!certain && !floors.mayDeny(table)) {
                 throw ErrorCode.UNAVAILABLE.because(
                         "This node's map is too old to tell whether " + table + " exists. Ask another node.");
             }
             // The directory keeps no answer that a change has overtaken.
-            if (certain && seemsAbsent(table)) {
-                remember(table);
+            Whereabouts kept = directory.known(table);
+            if (certain && kept != null && !kept.exists()) {
+                remember(table, droppedAt(kept));
             }
             floors.noteAbsent(table, directory.revision());
             throw new AlmanacException(
-                    hasToken ? table.notFound(FRESH) : notFound(table, labelMillis, scheduler.monotonicMillis()));
+                    hasToken
+                            ? fresh(table, droppedAt(found))
+                            : notFound(table, droppedAt(found), labelMillis, scheduler.monotonicMillis()));
         }
     }
 
@@ -129,8 +135,18 @@ final class AbsentTables {
     }
 
     private boolean isSure(TableName table, long now) {
+        return surelyDroppedAt(table, now) != AbsentNames.NONE;
+    }
+
+    private long surelyDroppedAt(TableName table, long now) {
         AbsentNames names = sure;
-        return names != null && now - asOfMillis < STALE_MILLIS - PATIENCE_MILLIS && names.contains(table.toString());
+        return names != null && now - asOfMillis < STALE_MILLIS - PATIENCE_MILLIS
+                ? names.numberOf(table.toString())
+                : AbsentNames.NONE;
+    }
+
+    private static long droppedAt(Whereabouts missing) {
+        return Objects.requireNonNullElse(missing.droppedAt(), UNTOLD);
     }
 
     private boolean isCutOff(long now) {
@@ -143,11 +159,16 @@ final class AbsentTables {
     }
 
     /** {@code labelMillis} was read before the name was looked for. While names are asked for, it is kept fresh in the background. Any thread. */
-    private Problem notFound(TableName table, long labelMillis, long now) {
+    private Problem notFound(TableName table, long droppedAt, long labelMillis, long now) {
         if (now - labelMillis > PATIENCE_MILLIS && !renewing.get() && renewing.compareAndSet(false, true)) {
             scheduler.start("absent tables", this::askForBarrier);
         }
-        return table.notFound(now - labelMillis > STALE_MILLIS ? STALE : FRESH);
+        return now - labelMillis > STALE_MILLIS ? table.notFound(Map.of("stale", true)) : fresh(table, droppedAt);
+    }
+
+    private static Problem fresh(TableName table, long droppedAt) {
+        return table.notFound(
+                droppedAt < 0 ? Map.of("stale", false) : Map.of("stale", false, TableName.DROPPED_AT, droppedAt));
     }
 
     /** Returns its number. */
@@ -183,12 +204,12 @@ final class AbsentTables {
         }
     }
 
-    private void remember(TableName table) {
+    private void remember(TableName table, long droppedAt) {
         AbsentNames names = sure;
         if (names == null) {
             names = new AbsentNames(mostBytes, scheduler.random());
             sure = names;
         }
-        names.add(table.toString());
+        names.add(table.toString(), droppedAt);
     }
 }

@@ -242,7 +242,9 @@ public final class Uploads {
         if (result.onlyColumns()) {
             // The table's history of columns no longer has it.
             Table now = node.table(table);
-            throw now.exists() ? ColumnChanges.tooLateToUndo(now, result.version(), history) : table.notFound();
+            throw now.exists()
+                    ? ColumnChanges.tooLateToUndo(now, result.version(), history)
+                    : table.notFound(now.version());
         }
         if (result.mode() == RuleOptions.Mode.EDITS && FileChanges.NONE.equals(result.changes())) {
             throw ErrorCode.CONFLICT.because("That upload changed nothing, so there is nothing to undo.");

@@ -18,22 +18,22 @@ class AbsentNamesTest {
                 .isEqualTo(hasher.hashBytesToLong(absent.getBytes(UTF_8)));
         AbsentNames names = new AbsentNames(8 << 10, 1);
 
-        names.add(absent);
+        names.add(absent, 7);
 
-        assertThat(names.contains(absent)).isTrue();
-        assertThat(names.contains(existing)).isFalse();
+        assertThat(names.numberOf(absent)).isEqualTo(7);
+        assertThat(names.numberOf(existing)).isEqualTo(AbsentNames.NONE);
     }
 
     @Test
     void crowdedSetForgetsNamesButMakesNoneUp() {
         AbsentNames names = new AbsentNames(64 << 10, 1);
         for (int table = 0; table < 20_000; table++) {
-            names.add("acme/" + table);
-            assertThat(names.contains("acme/" + table)).isTrue();
+            names.add("acme/" + table, table);
+            assertThat(names.numberOf("acme/" + table)).isEqualTo(table);
         }
         IntStream.range(0, 10_000).forEach(half -> names.remove("acme/" + 2 * half));
 
-        assertThat(IntStream.range(0, 200_000).filter(table -> names.contains("acme/" + table)))
+        assertThat(IntStream.range(0, 200_000).filter(table -> names.numberOf("acme/" + table) != AbsentNames.NONE))
                 .hasSizeBetween(400, 600)
                 .allMatch(table -> table < 20_000 && table % 2 == 1);
     }

@@ -132,15 +132,22 @@ final class Readers {
             check(ledger, keys, answer, before, startMillis);
         });
         boolean[] stale = {false};
+        Number[] droppedAt = {null};
         Function<Engine, Answer> request = engine -> {
             try {
                 return lookUp(engine, lookup);
             } catch (AlmanacException e) {
                 stale[0] = Boolean.TRUE.equals(e.problem().details().get("stale"));
+                droppedAt[0] = (Number) e.problem().details().get(TableName.DROPPED_AT);
                 throw e;
             }
         };
         return work.client.once("lookup", cluster.machines, request, reply -> {
+            if (reply.refusal() == ErrorCode.TABLE_NOT_FOUND && droppedAt[0] != null) {
+                assertThat(ledger.since(ledger.stepAt(startMillis - STALE_MILLIS)))
+                        .as("%s, which is said to be dropped at %s", ledger.name, droppedAt[0])
+                        .anyMatch(table -> !table.exists() && table.version() == droppedAt[0].longValue());
+            }
             if (token > 0 || reply.refusal() != ErrorCode.TABLE_NOT_FOUND) {
                 strictly.accept(reply);
             } else if (!stale[0]) {

@@ -26,6 +26,9 @@ final class BatchCommand {
     private static final int STALE = 4;
     private static final int WITH_COLUMNS = 8;
 
+    /** With {@link #NO_TABLE}. Clients of release 0.4.0 take no further bit, and ignore this one there. */
+    private static final int NEVER_MADE = 8;
+
     /** The flags, the version, and what a copy may write past its end. */
     private static final int RESULT_BYTES = 1 + 10 + Bytes.SLACK;
 
@@ -161,7 +164,13 @@ final class BatchCommand {
 
     private void writeProblem(int query, Problem problem, Session session) {
         if (problem.code() == ErrorCode.TABLE_NOT_FOUND) {
-            reply.number(NO_TABLE | (Boolean.TRUE.equals(problem.details().get("stale")) ? STALE : 0));
+            if (!(problem.details().get(TableName.DROPPED_AT) instanceof Number droppedAt)) {
+                reply.number(NO_TABLE | (Boolean.TRUE.equals(problem.details().get("stale")) ? STALE : 0));
+            } else if (droppedAt.longValue() == 0) {
+                reply.number(NO_TABLE | NEVER_MADE);
+            } else {
+                reply.number(FAILED).text(RespWriter.lineOf(problem));
+            }
             meter.keys(queries.tenant(query), queries.keyCount(query), 0);
         } else {
             reply.number(FAILED).text(RespWriter.lineOf(problem));

@@ -3,6 +3,7 @@ package almanac.server.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.Problem;
+import almanac.engine.core.TableName;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Reused;
 import almanac.format.bytes.Span;
@@ -81,7 +82,11 @@ final class RespWriter {
     static String lineOf(Problem problem) {
         Object stale = problem.details().get("stale");
         String label = stale == null ? "" : stale.equals(true) ? " stale=1" : " stale=0";
-        return lineOf(problem.code().name(), problem.message(), label);
+        Object droppedAt = problem.details().get(TableName.DROPPED_AT);
+        return lineOf(
+                problem.code().name(),
+                problem.message(),
+                droppedAt == null ? label : " " + TableName.DROPPED_AT + "=" + droppedAt + label);
     }
 
     /** A message may quote a user's text, which must not end the line. */
