@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AbsentTablesTest {
@@ -113,6 +114,25 @@ class AbsentTablesTest {
             scene.reconnect(node);
             scene.outside.sleep(4000);
             assertAbsent(scene, node, TABLE, false);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"serve-1, 7", "commit-1, 7", "serve-1, 6"})
+    void answerHasTheVersionOfTheDropFromLevel7(String id, int level) {
+        Scene.atLevel(level, scene -> {
+            Machine node = scene.cluster.machine(id);
+            for (long version : List.of(0L, 2L, 4L)) {
+                scene.outside.sleep(1000);
+                Problem first = catchThrowableOfType(AlmanacException.class, () -> lookUp(scene, node, TABLE, 0))
+                        .problem();
+
+                for (Problem problem : List.of(first, atOnce(node, TABLE, 0))) {
+                    assertThat(problem.details().get(TableName.DROPPED_AT)).isEqualTo(level < 7 ? null : version);
+                }
+                scene.replace("", "id,a", "k,1");
+                scene.drop();
+            }
         });
     }
 
