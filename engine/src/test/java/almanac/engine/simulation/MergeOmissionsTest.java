@@ -392,14 +392,7 @@ class MergeOmissionsTest {
     @ValueSource(booleans = {false, true})
     void hoursOfAnotherTableOfTheNameEndNoneOfThem(boolean areRaisedAgain) {
         Scene.atLevel(RECORDED, scene -> {
-            scene.replace("", "id,price", "jug,12");
-            long version = scene.replace(MERGE, "id,price", "jug,9").version();
-            scene.drop();
-            scene.replace("", "id,price", "jug,12");
-            setMergeHours(scene, 0);
-            if (areRaisedAgain) {
-                setMergeHours(scene, 12);
-            }
+            long version = mergeAndGiveTheNameToATableWithoutHours(scene, areRaisedAgain);
             scene.drop();
             scene.replace("", "id,price", "jug,12");
             scene.restore(version);
@@ -412,7 +405,7 @@ class MergeOmissionsTest {
     @KnownBug("try-merges-2")
     void norDoTheyOnceTheRestoreIsTakenBackAndMadeAgain() {
         play(RECORDED, scene -> {
-            long merged = mergeAndGiveTheNameToATableWithoutHours(scene);
+            long merged = mergeAndGiveTheNameToATableWithoutHours(scene, true);
             long restored = scene.restore(merged);
             scene.restore(restored - 1);
             scene.restore(restored);
@@ -426,7 +419,7 @@ class MergeOmissionsTest {
     void norDoTheyOnceTheDropHasLeftTheHistory() {
         Scene.withLateUndos(false, scene -> {
             scene.auditor.stop();
-            long merged = mergeAndGiveTheNameToATableWithoutHours(scene);
+            long merged = mergeAndGiveTheNameToATableWithoutHours(scene, true);
             scene.patch("jug", "price=8");
             scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS + 3000);
             scene.restore(merged);
@@ -435,14 +428,16 @@ class MergeOmissionsTest {
         });
     }
 
-    /** Returns the merge's version. The other table has its usual hours again. */
-    private static long mergeAndGiveTheNameToATableWithoutHours(Scene scene) {
+    /** Returns the merge's version. */
+    private static long mergeAndGiveTheNameToATableWithoutHours(Scene scene, boolean areRaisedAgain) {
         scene.replace("", "id,price", "jug,12");
         long version = scene.replace(MERGE, "id,price", "jug,9").version();
         scene.drop();
         scene.replace("", "id,price", "jug,12");
         setMergeHours(scene, 0);
-        setMergeHours(scene, 12);
+        if (areRaisedAgain) {
+            setMergeHours(scene, 12);
+        }
         return version;
     }
 
