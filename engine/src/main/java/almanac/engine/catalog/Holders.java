@@ -44,7 +44,13 @@ public final class Holders {
 
     /** Whether some of them may lack rows. */
     public boolean isSharded(TableName table) {
-        return !placement(table).shardings().isEmpty();
+        return isSharded(table.toString());
+    }
+
+    /** The same by the table's full name. */
+    public boolean isSharded(String table) {
+        Placement placed = catalog.get(Placement.FAMILY, table);
+        return placed != null && !placed.shardings().isEmpty();
     }
 
     /** Who holds what of a file in so many shards, be it the present one, the next or the last. */

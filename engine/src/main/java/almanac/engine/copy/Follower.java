@@ -19,13 +19,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a serving node's copies level with its mirror. It loads nothing before the mirror {@linkplain Catalog#servesLookups is known not to be old}, and the
  * mirror only moves forward; so no copy moves backward, whatever disk the node came back with. Tasks only.
  */
 final class Follower {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final long ROOM_MILLIS = 20;
 
     /** Of copies that nobody has asked for. */
@@ -146,16 +150,24 @@ final class Follower {
 
     /** The listing is lazy, so that reading the mirror and reading the store overlap. */
     private void loadAll() {
+        long startMillis = scheduler.monotonicMillis();
         Dormancy.Restless restless =
                 dormancy.start(catalog.tableRecords() / 2, name -> holders.has(self, name) ? existing(name) : null);
         restless.atOnce().forEach(this::wake);
-        Iterator<Copy> all = holders.tablesOf(self, name -> !dormancy.has(name))
+        // A table in shards may take longer than all the small ones together.
+        Iterator<Copy> all = Stream.concat(
+                        holders.tablesOf(self, holders::isSharded), holders.tablesOf(self, name -> !dormancy.has(name)))
                 .filter(name -> copies.get(name) == null && !dormancy.has(name))
                 .map(name -> fallBehind(name, true))
                 .filter(Objects::nonNull)
                 .iterator();
         FirstLoads.run(scheduler, all, loads.mostReadAhead, this::awaitRoom, loads::begin, this::carryOn);
         phase = Phase.LISTED;
+        LOG.info(
+                "After {} ms of loading, {} copies are dormant, and {} have yet to catch up",
+                scheduler.monotonicMillis() - startMillis,
+                dormancy.count(),
+                behind.size());
         readiness.require(restless.atOnce());
         dormancy.keepReserve();
         dormancy.lookAgain();

@@ -220,23 +220,40 @@ class DormantCopiesTest {
     void restartMakesCopiesOnlyAsFastAsItLoadsThem() {
         Scene.small(scene -> {
             Machine node = withDormantCopy(scene);
-            scene.auditor.stop();
             int tables = 600;
-            Tasks.forEach(
-                    scene.outside,
-                    tables,
-                    20,
-                    table -> scene.send(scene.upload(new TableName("acme", "t" + table), "", file(1, "new"))));
-            node.crash();
-            node.disk.shelved.clear();
-            scene.network.holdRequests(
-                    starting("get").and(message -> message.from().equals(node.id)));
-            node.start();
-            scene.cluster.within(5000, "it begins", () -> node.engine.copies().count() > 0);
-            scene.outside.sleep(100);
+            restartWithoutTheStore(scene, node, tables);
 
             assertThat(node.engine.copies().count()).isLessThan(tables / 2);
         });
+    }
+
+    @Test
+    void restartBeginsWithTheTablesInShards() {
+        Scene.nightly(scene -> {
+            ShardLookupsTest.load(scene, 3);
+            Machine node = scene.cluster.machine("serve-1");
+            int tables = 600;
+            restartWithoutTheStore(scene, node, tables);
+
+            assertThat(node.engine.copies().count()).isLessThan(tables);
+            assertThat(node.engine.copies().get(TABLE)).isNotNull();
+        });
+    }
+
+    /** With so many more tables, whose names come first. */
+    private static void restartWithoutTheStore(Scene scene, Machine node, int tables) {
+        scene.auditor.stop();
+        Tasks.forEach(
+                scene.outside,
+                tables,
+                20,
+                table -> scene.send(scene.upload(new TableName("acme", "a" + table), "", file(1, "new"))));
+        node.crash();
+        node.disk.shelved.clear();
+        scene.network.holdRequests(starting("get").and(message -> message.from().equals(node.id)));
+        node.start();
+        scene.cluster.within(5000, "it begins", () -> node.engine.copies().count() > 0);
+        scene.outside.sleep(100);
     }
 
     private static Machine withDormantCopy(Scene scene) {
