@@ -3,6 +3,7 @@
 
     M MICROS EVENT DETAIL            a step of a table whose tenant begins with "hot"
     W MICROS MILLIS TURN_MILLIS ID   a task of an upload or a copy waited for 5 ms or more, so long of that for the engine's turn
+    H MICROS MILLIS THREAD ID        an event loop or the engine stood for 25 ms or more; "watch" means that any thread would have
     S ID STACK                       where that was
 
 With TRACE_ALL, any task's wait of over 60 ms is logged too. The words `choice`, `queues` and `pace` in the file `off` there switch those parts off.
@@ -24,6 +25,7 @@ public final class Trace {
     static {
         if (DIR != null) {
             Thread.ofPlatform().daemon().name("trace").start(Trace::write);
+            Thread.ofPlatform().daemon().name("watch").start(Trace::watch);
         }
     }
 
@@ -31,6 +33,63 @@ public final class Trace {
 
     public static boolean isOff(String part) {
         return off.contains(part);
+    }
+
+    /** The number after "NAME=" in the file of switches. */
+    public static int knob(String name, int usual) {
+        String now = off;
+        int at = now.indexOf(name + "=");
+        return at < 0 ? usual : Integer.parseInt(now.substring(at + name.length() + 1).split("\\D")[0]);
+    }
+
+    private static final class Watched {
+        Executor executor;
+        volatile Thread thread;
+        volatile long askedNanos;
+        volatile Throwable where;
+    }
+
+    private static final java.util.List<Watched> WATCHED = new CopyOnWriteArrayList<>();
+    public static final java.util.Map<String, Thread> TURNS = new ConcurrentHashMap<>();
+
+    public static void watch(Executor executor) {
+        Watched one = new Watched();
+        one.executor = executor;
+        WATCHED.add(one);
+    }
+
+    private static void stood(long sinceNanos, String thread, Throwable where) {
+        long micros = (System.nanoTime() - sinceNanos) / 1000;
+        if (micros > 25_000) {
+            QUEUE.offer(new Object[] {"H " + (micros() - micros) + " " + micros / 1000 + " " + thread.replace(' ', '_'), where == null ? new Throwable() : where});
+        }
+    }
+
+    private static void watch() {
+        for (; ; ) {
+            long due = System.nanoTime() + 20_000_000;
+            java.util.concurrent.locks.LockSupport.parkNanos(20_000_000);
+            stood(due, "watch", null);
+            for (Watched one : WATCHED) {
+                if (one.askedNanos == 0) {
+                    one.where = null;
+                    one.askedNanos = System.nanoTime();
+                    try {
+                        one.executor.execute(() -> {
+                            one.thread = Thread.currentThread();
+                            stood(one.askedNanos, one.thread.getName(), one.where);
+                            one.askedNanos = 0;
+                        });
+                    } catch (RejectedExecutionException _) {
+                        WATCHED.remove(one);
+                    }
+                } else if (one.thread != null && one.where == null) {
+                    Throwable where = new Throwable();
+                    where.setStackTrace(TURNS.getOrDefault(one.thread.getName(), one.thread).getStackTrace());
+                    one.where = where;
+                }
+            }
+        }
     }
 
     public static boolean mark(TableName table, String event, long detail) {
@@ -83,7 +142,7 @@ public final class Trace {
         var text = new StringBuilder();
         for (StackTraceElement frame : at.getStackTrace()) {
             String name = frame.getClassName();
-            if (name.startsWith("almanac") && !name.matches(".*(Scheduler|Trace|\\.Node|Tasks)")) {
+            if ((name.startsWith("almanac") || text.isEmpty() && !name.contains("Thread")) && !name.matches(".*(Scheduler|Trace|\\.Node|Tasks)")) {
                 text.append(name.substring(name.lastIndexOf('.') + 1)).append('.').append(frame.getMethodName().replace("lambda$", "")).append(' ');
             }
         }
@@ -103,6 +162,15 @@ def edit(name, pattern, replacement):
 
 edit("TaskScheduler", r"(?s)try \{\s*future.handle\(\(_, _\) -> true\).join\(\);(\s*\} finally \{.*?\})",
      r"long began = System.nanoTime(), done; try { done = future.handle((_, _) -> System.nanoTime()).join();\1 Trace.waited(began, done);")
+edit("TaskScheduler", r"carrier.pin\(\);", r"\g<0> Trace.TURNS.put(label, Thread.currentThread());")
+edit("TaskScheduler", r"private final Carrier carrier;", r'\g<0> private String label = "engine";')
+edit("TaskScheduler", r"carrier = Carrier.named\(name\);", r"\g<0> label = name;")
+edit("Carrier", r"carrier.prestartCoreThread\(\);", r"\g<0> Trace.watch(carrier);")
+edit("PeerNetwork", r"(?s)return eventLoops\(count, Handshakes.OF_PROCESS\);(.*?)Vertx loops = eventLoops\(count\);",
+     r"Vertx loops = eventLoops(count, Handshakes.OF_PROCESS); ((VertxInternal) loops).nettyEventLoopGroup().forEach(loop -> Trace.watch(loop)); return loops;"
+     r"\1 Vertx loops = eventLoops(count, Handshakes.OF_PROCESS);")
+edit("BulkCores", r"reserved.othersAmong\(allowed\)", r'Trace.isOff("cores") ? allowed : \g<0>')
+edit("ReplicatedObjectStore", r"(largePuts = .*)putsAtOnce", r'\1Trace.knob("puts", putsAtOnce)')
 edit("PartUploads", r"Outcome outcome = earlierOrAdmit\(table, request, id\);", r'Trace.follow(table, "part-begun", number); \g<0>')
 edit("PartUploads", r"arrivals.note\(number, part\);", r'\g<0> Trace.mark(table, "part-saved", number);')
 edit("PartUploads", r"Request request = Request.of\(caller, new Finish\(id, parts\)\);", r'Trace.mark(table, "commit-asked", parts); \g<0>')

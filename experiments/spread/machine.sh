@@ -6,15 +6,15 @@
 build=$1 case=$2 start=$3
 here=$(dirname "$(readlink -f "$0")")
 : "${ROWS:=300M}" "${TABLES:=33333}" "${SET_UP:=120}" "${WARM_UP:=40}" "${REPLACES:=3}" "${PERIOD:=20}" "${SCALE:=100}" "${PORT:=7400}"
-with() { awk -v role="$1" '$2 == role { print $1 }' "$LAYOUT"; }
-role=$(awk -v host="$SELF" '$1 == host { print $2 }' "$LAYOUT")
-rank=$(with "$role" | grep -nxF "$SELF" | cut -d: -f1)
+with() { awk -v role="$1" '$2 ~ "(^|,)" role "(,|$)" { print $1 }' "$LAYOUT"; }
+role=${ROLE:-$(awk -v host="$SELF" '$1 == host { print $2; exit }' "$LAYOUT")}
+rank=$(with "${role%,*}" | grep -nxF "$SELF" | cut -d: -f1)
 almanac=$build/bin/almanac config=$WORK/cluster.json
 traffic=$((start + SET_UP))
 first=$((traffic + WARM_UP + 10))
 end=$((first + REPLACES * PERIOD))
 export TRACE_DIR=$LOGS
-[[ $role != "${TRACE_ALL_OF:-}" ]] || export TRACE_ALL=1
+[[ ! $role =~ ${TRACE_ALL_OF:-none} ]] || export TRACE_ALL=1
 
 at() { sleep "$(awk -v at="$1" -v now="$(date +%s.%N)" 'BEGIN { print (at > now ? at - now : 0) }')"; }
 note() { echo "$(date +%s.%N) $*" >>"$LOGS/notes"; }
@@ -28,7 +28,7 @@ sys.exit(not any(n["id"] == sys.argv[1] and n["pointer"]["role"] == "leader" for
 }
 
 start_node() {
-  "$almanac" node --cluster "$config" --id "$(field id "$SELF")" >>"$LOGS/node.log" 2>&1 &
+  ALMANAC_JAVA_OPTIONS="-Xlog:safepoint:file=$LOGS/pauses-%p:timemillis ${ALMANAC_JAVA_OPTIONS:-}" "$almanac" node --cluster "$config" --id "$(field id "$SELF")" >>"$LOGS/node.log" 2>&1 &
   echo $! >"$LOGS/pid"
 }
 
@@ -38,7 +38,7 @@ faults() {
   for fault in ${FAULTS:-}; do
     IFS=: read -r target which kind <<<"$fault"
     local from=$((first + number++ * PERIOD + 4))
-    [[ $target == "$role" ]] || continue
+    [[ $role == "$target"* ]] || continue
     at $((from - 2))
     [[ $which == "$rank" ]] || { [[ $which == leader ]] && leads; } || continue
     at $from
@@ -72,13 +72,18 @@ bench() {
   note "exit $?"
 }
 
-# SENDERS has the ranks of the machines that hold the first file and the second.
+# SENDERS has the ranks of the machines that hold the first file and the second. BY_CURL has the numbers of the uploads that go in one plain request.
 upload() {
   local senders=(${SENDERS:-1 1})
   [[ ${senders[$1 % 2]} == "$rank" ]] || return 0
   note upload "$1"
-  ALMANAC_TOKEN=$(<"$WORK/admin.token") "$almanac" upload hot-0/t0 "$FILES/$ROWS-$(($1 % 2)).csv" --json --quiet --dir "$WORK" \
-    --url "$(field url $(with build) | tr ' ' ,)" >>"$LOGS/uploads" 2>&1 &
+  local file=$FILES/$ROWS-$(($1 % 2)).csv token=$(<"$WORK/admin.token")
+  if [[ " ${BY_CURL:-} " == *" $1 "* ]]; then
+    curl -sSf --noproxy '*' -X POST -T "$file" -H "Authorization: Bearer $token" -H 'Content-Type: text/csv' \
+      "$(field url "$(with build | head -1)")/v1/tenants/hot-0/tables/t0/replace" >>"$LOGS/uploads" 2>&1 &
+  else
+    ALMANAC_TOKEN=$token "$almanac" upload hot-0/t0 "$file" --json --quiet --dir "$WORK" --url "$builders" >>"$LOGS/uploads" 2>&1 &
+  fi
   echo $! >"$LOGS/pid"
   wait $!
   note uploaded "$1" $?
@@ -87,7 +92,7 @@ upload() {
 rm -rf "$WORK"
 mkdir -p "$WORK" "$LOGS"
 cp -r "$CLUSTER"/. "$WORK"
-python3 "$here/sample.py" "$LOGS" "$SELF" $((PORT + 99)) $([[ $role != observe ]] || cut -d' ' -f1 "$LAYOUT") &
+python3 "$here/sample.py" "$LOGS" "$SELF" $((PORT + 99)) $([[ $role != observe ]] || cut -d' ' -f1 "$LAYOUT" | sort -u) &
 sampler=$!
 trap 'kill -KILL $sampler $(<"$LOGS/pid") 2>/dev/null' EXIT
 echo "$role $rank $(nproc) $first $PERIOD $REPLACES $SELF" >"$LOGS/about"
@@ -103,6 +108,7 @@ case $role:$case in
     bench replace --elsewhere hot --seed 7 --rows "$ROWS" --replaces "$REPLACES" --pause 0 --tables 1 --edits 300 --hot-edits 300 \
       --keys $((500 * SCALE)) --probes 100 --csv-dir "$WORK" ${OBSERVER_OPTIONS:-} ;;
   send:replace)
+    builders=$(field url $(with build) | tr ' ' ,)
     await_cluster
     until ask "$(field url "$(with commit | head -1)")/v1/tenants/hot-0" >/dev/null; do sleep 1; done
     upload 0
@@ -115,7 +121,7 @@ case $role:$case in
     bench midnight --cli --large "${LARGE:-2}" --rows "$ROWS" --rate 34 --tables 500 --tenants 150 --edits 60 --hot-edits 60 --keys 10k --probes 20 --csv-dir "$FILES" ;;
   observe:*) wait $sampler ;;
   *)
-    [[ $role != pointer ]] || "$almanac" cluster format --cluster "$config" --id "$(field id "$SELF")" >/dev/null
+    [[ $role != pointer* ]] || "$almanac" cluster format --cluster "$config" --id "$(field id "$SELF")" >/dev/null
     start_node
     switches &
     faults

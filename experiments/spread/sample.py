@@ -43,8 +43,12 @@ def read(path):
 names, last, totals = {}, {}, collections.defaultdict(lambda: [0, 0])
 
 
+def pid():
+    return read(f"{folder}/pid").strip() or 0
+
+
 def threads():
-    tasks = f"/proc/{read(f'{folder}/pid').strip() or 0}/task"
+    tasks = f"/proc/{pid()}/task"
     for task in os.listdir(tasks) if os.path.isdir(tasks) else []:
         now = [int(n) for n in read(f"{tasks}/{task}/schedstat").split()[:2]]
         if now and now != last.get(task):
@@ -64,10 +68,14 @@ with open(f"{folder}/machine", "a", buffering=1) as log:
     while True:
         links = [line.replace(":", " ").split() for line in read("/proc/net/dev").splitlines()[2:] if not re.match(r"\s*(lo|ifb)", line)]
         disks = [line.split() for line in read("/proc/diskstats").splitlines()]
+        rows = [line.split()[1:] for line in (read("/proc/net/snmp") + read("/proc/net/netstat")).splitlines() if line.startswith("Tcp")]
+        tcp = {key: int(count) for keys, counts in zip(rows[::2], rows[1::2]) for key, count in zip(keys, counts)}
         print(json.dumps({
             "at": round(time.time(), 2),
             "cpu": [int(n) for n in read("/proc/stat").split("\n")[0].split()[1:9]],
             "in": max(int(link[1]) for link in links) >> 10, "out": max(int(link[9]) for link in links) >> 10,
             "written": max(int(disk[9]) for disk in disks) >> 1, "disk_ms": max(int(disk[12]) for disk in disks),
+            "charged": int((re.findall(r"\nwrite_bytes: (\d+)", read(f"/proc/{pid()}/io")) or [0])[0]) >> 10,
+            **{name: tcp[key] for name, key in (("resent", "RetransSegs"), ("timeouts", "TCPTimeouts"), ("probes", "TCPLossProbes"))},
             "threads": threads()}, separators=(",", ":")), file=log)
         time.sleep(0.2)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Says where the time of each replace went: table.py [--all] FOLDER... Each folder has one machine's logs of machine.sh."""
-import bisect, collections, csv, glob, json, os, statistics, sys
+import bisect, collections, csv, glob, json, os, re, statistics, sys
 
 is_full = "--all" in sys.argv
 
@@ -28,7 +28,7 @@ class Machine:
     def load(self, lead):
         self.samples = [json.loads(line) for line in lines(f"{self.folder}/machine")]
         self.times = [sample["at"] - lead for sample in self.samples]
-        self.marks, self.waits = collections.defaultdict(list), []
+        self.marks, self.waits, self.stalls = collections.defaultdict(list), [], []
         for name in glob.glob(f"{self.folder}/trace-*"):
             stacks = {}
             for kind, *words in map(str.split, lines(name)):
@@ -38,6 +38,10 @@ class Machine:
                     stacks[words[0]] = words[1:]
                 elif kind == "W":
                     self.waits.append((int(words[0]) / 1e6 - lead, int(words[1]), int(words[2]), stacks[words[3]]))
+                elif kind == "H":
+                    self.stalls.append((int(words[0]) / 1e6 - lead, int(words[1]), words[2], stacks[words[3]]))
+        for time, name, nanos in re.findall(r'\[(\d+)ms\] Safepoint "(\w+)".*Total: (\d{8,})', "".join(lines(f"{self.folder}/pauses-*"))):
+            self.stalls.append((int(time) / 1e3 - lead, int(nanos) // 10**6, "safepoint", [name]))
         self.notes = [(float(words[0]) - lead, *words[1:]) for words in map(str.split, lines(f"{self.folder}/notes"))]
 
     def between(self, event, start, end):
@@ -52,7 +56,8 @@ class Machine:
         own = sum(run for run, _ in threads.values())
         return {"own": own, "other": sum(cpu[:3] + cpu[5:7]) - own, "stolen": cpu[7], "iowait": cpu[4], "idle": cpu[3],
                 "queued": sum(wait for _, wait in threads.values()), "disk%": (b["disk_ms"] - a["disk_ms"]) / 10 / seconds,
-                **{name: (b[name] - a[name]) / 977 / seconds for name in ("in", "out", "written")}}, threads
+                **{name: (b[name] - a[name]) / 977 / seconds for name in ("in", "out", "written", "charged")},
+                **{name: b[name] - a[name] for name in ("resent", "timeouts")}}, threads
 
     def reached(self, counter, start, end, share=0.98):
         """When that share of the counter's rise had come, less its rise at rest."""
@@ -70,7 +75,8 @@ machines = [Machine(folder) for folder in sys.argv[1:] if os.path.exists(f"{fold
 roles = collections.defaultdict(list)
 echoes = collections.defaultdict(list)
 for machine in machines:
-    roles[machine.role].append(machine)
+    for role in machine.role.split(","):
+        roles[role].append(machine)
     for time, host, millis, lead in map(str.split, lines(f"{machine.folder}/echo")):
         echoes[host].append((float(time), float(millis), float(lead)))
 for machine in machines:
@@ -125,6 +131,12 @@ def waits(role, start, end):
         print(f"    {role} waited {sum(each) / 1e3:.1f} s in {len(each)}, at most {max(each)} ms: {stack}")
 
 
+def stalls(start, end):
+    found = [(millis, m.name, time - start, thread, stack) for m in machines for time, millis, thread, stack in m.stalls if start <= time <= end]
+    for millis, name, time, thread, stack in sorted(found, reverse=True)[:12]:
+        print(f"    {name} at {time:.2f} stood for {millis} ms, {thread}:", *stack[:7])
+
+
 def edits(start, end):
     stages, latest = collections.defaultdict(list), collections.Counter()
     for time, version in observer.between("acknowledged", start, end):
@@ -174,6 +186,7 @@ for (start, _, number), (end, version) in zip(uploads, observer.marks["live"] if
         print("    stores:", *("{} in {in:.0f} out {out:.0f} stolen {stolen:.1f};".format(m.name, **m.use(start, most)[0]) for m in roles["store"]))
         waits("build", start, end)
         waits("serve", start, end)
+        stalls(start, end + 2)
         edits(start, end)
 for machine in machines:
     for note in machine.notes:
