@@ -3,7 +3,7 @@
 
     M MICROS EVENT DETAIL            a step of a table whose tenant begins with "hot"
     W MICROS MILLIS TURN_MILLIS ID   a task of an upload or a copy waited for 5 ms or more, so long of that for the engine's turn
-    H MICROS MILLIS THREAD ID        an event loop or the engine stood for 25 ms or more; "watch" means that any thread would have
+    H MICROS MILLIS THREAD ID        an event loop or the engine stood for 5 ms or more; "watch" means that any thread would have
     S ID STACK                       where that was
 
 With TRACE_ALL, any task's wait of over 60 ms is logged too. The words `choice`, `queues` and `pace` in the file `off` there switch those parts off.
@@ -44,6 +44,7 @@ public final class Trace {
 
     private static final class Watched {
         Executor executor;
+        String owner;
         volatile Thread thread;
         volatile long askedNanos;
         volatile Throwable where;
@@ -55,12 +56,14 @@ public final class Trace {
     public static void watch(Executor executor) {
         Watched one = new Watched();
         one.executor = executor;
+        one.owner = StackWalker.getInstance().walk(all -> all.filter(frame -> frame.getClassName().matches("almanac.*(?<!Trace|PeerNetwork|Carrier)"))
+                .map(frame -> frame.getFileName().replace(".java", ":") + frame.getLineNumber()).findFirst().orElse(""));
         WATCHED.add(one);
     }
 
     private static void stood(long sinceNanos, String thread, Throwable where) {
         long micros = (System.nanoTime() - sinceNanos) / 1000;
-        if (micros > 25_000) {
+        if (micros > 5_000) {
             QUEUE.offer(new Object[] {"H " + (micros() - micros) + " " + micros / 1000 + " " + thread.replace(' ', '_'), where == null ? new Throwable() : where});
         }
     }
@@ -77,7 +80,7 @@ public final class Trace {
                     try {
                         one.executor.execute(() -> {
                             one.thread = Thread.currentThread();
-                            stood(one.askedNanos, one.thread.getName(), one.where);
+                            stood(one.askedNanos, one.owner, one.where);
                             one.askedNanos = 0;
                         });
                     } catch (RejectedExecutionException _) {
@@ -98,6 +101,10 @@ public final class Trace {
         }
         QUEUE.offer(new Object[] {"M " + micros() + " " + event + " " + detail});
         return true;
+    }
+
+    public static void took(String step, long millis) {
+        mark(new TableName("hot", "t"), "took-" + step, millis);
     }
 
     public static void follow(TableName table, String event, long detail) {
@@ -169,6 +176,18 @@ edit("Carrier", r"carrier.prestartCoreThread\(\);", r"\g<0> Trace.watch(carrier)
 edit("PeerNetwork", r"(?s)return eventLoops\(count, Handshakes.OF_PROCESS\);(.*?)Vertx loops = eventLoops\(count\);",
      r"Vertx loops = eventLoops(count, Handshakes.OF_PROCESS); ((VertxInternal) loops).nettyEventLoopGroup().forEach(loop -> Trace.watch(loop)); return loops;"
      r"\1 Vertx loops = eventLoops(count, Handshakes.OF_PROCESS);")
+edit("TableWriter", r"private List<Waiting> taken\(List<Waiting> batch\) \{", r'\g<0> takenMillis = node.nowMillis();'
+     r' batch.stream().filter(Waiting::isEdit).forEach(edit -> Trace.mark(name, "took-edit-until-taken", takenMillis - edit.sinceMillis()));')
+edit("TableWriter", r"private int tasks;", r"\g<0> private long takenMillis;")
+edit("TableWriter", r"queue.addAll\(read\);", r'\g<0> read.forEach(edit -> Trace.mark(name, "took-edit-early-read", node.nowMillis() - edit.sinceMillis()));')
+edit("TableWriter", r"share.keepIn\(node.files\(\)\);", r'\g<0> long placedMillis = node.nowMillis(); Trace.mark(name, "took-draft", placedMillis - takenMillis);'
+     r' placed.swap().result.thenRun(() -> Trace.mark(name, "took-draft-to-swapped", node.nowMillis() - placedMillis));')
+edit("Packs", r"usualSaveMillis \+=", r'Trace.took("pack-put", node.nowMillis() - startMillis); \g<0>')
+edit("Packs", r"List<SwapResult> results = node.await.*", r'long began = node.nowMillis(); \g<0> Trace.took("pack-swap", node.nowMillis() - began);')
+edit("MajorityPut", r"startNanos = line.nanos\(\);", r'\g<0> if (length > 4 << 20) { Trace.took("put-in-line", (System.nanoTime() - madeNanos) / 1_000_000);'
+     r' result.thenRun(() -> Trace.took("put-both-hops", waitedMillis())); }')
+edit("MajorityPut", r"private boolean decided;", r"\g<0> private final long madeNanos = System.nanoTime();")
+edit("MajorityPut", r"put.end\(\);", r'\g<0> if (length > 4 << 20) { Trace.took("put-first-hop", waitedMillis()); }')
 edit("BulkCores", r"reserved.othersAmong\(allowed\)", r'Trace.isOff("cores") ? allowed : \g<0>')
 edit("ReplicatedObjectStore", r"(largePuts = .*)putsAtOnce", r'\1Trace.knob("puts", putsAtOnce)')
 edit("PartUploads", r"Outcome outcome = earlierOrAdmit\(table, request, id\);", r'Trace.follow(table, "part-begun", number); \g<0>')

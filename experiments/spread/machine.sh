@@ -72,9 +72,10 @@ bench() {
   note "exit $?"
 }
 
-# SENDERS has the ranks of the machines that hold the first file and the second. BY_CURL has the numbers of the uploads that go in one plain request.
+# SENDERS has the ranks of the machines that hold the first file and the second. BY_CURL has the numbers of the uploads that go in one plain request,
+# and SEND_WITH the builds that send the uploads in turn.
 upload() {
-  local senders=(${SENDERS:-1 1})
+  local senders=(${SENDERS:-1 1}) builds=(${SEND_WITH:-$build})
   [[ ${senders[$1 % 2]} == "$rank" ]] || return 0
   note upload "$1"
   local file=$FILES/$ROWS-$(($1 % 2)).csv token=$(<"$WORK/admin.token")
@@ -82,7 +83,7 @@ upload() {
     curl -sSf --noproxy '*' -X POST -T "$file" -H "Authorization: Bearer $token" -H 'Content-Type: text/csv' \
       "$(field url "$(with build | head -1)")/v1/tenants/hot-0/tables/t0/replace" >>"$LOGS/uploads" 2>&1 &
   else
-    ALMANAC_TOKEN=$token "$almanac" upload hot-0/t0 "$file" --json --quiet --dir "$WORK" --url "$builders" >>"$LOGS/uploads" 2>&1 &
+    ALMANAC_TOKEN=$token "${builds[$1 % ${#builds[@]}]}/bin/almanac" upload hot-0/t0 "$file" --json --quiet --dir "$WORK" --url "$builders" >>"$LOGS/uploads" 2>&1 &
   fi
   echo $! >"$LOGS/pid"
   wait $!

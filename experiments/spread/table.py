@@ -133,11 +133,22 @@ def waits(role, start, end):
 
 def stalls(start, end):
     found = [(millis, m.name, time - start, thread, stack) for m in machines for time, millis, thread, stack in m.stalls if start <= time <= end]
-    for millis, name, time, thread, stack in sorted(found, reverse=True)[:12]:
+    counts = collections.Counter(f"{re.sub(r'[0-9]+$', '', name)} {thread}" for _, name, _, thread, _ in found)
+    print("    stood for over 5 ms, of 50 looks a second:", *(f"{who} {count}," for who, count in counts.most_common(12)))
+    for millis, name, time, thread, stack in sorted(found, reverse=True)[:8]:
         print(f"    {name} at {time:.2f} stood for {millis} ms, {thread}:", *stack[:7])
 
 
+def steps(start, end):
+    for role in "commit", "build":
+        for event in sorted({event for m in roles[role] for event in m.marks if event.startswith("took-")}):
+            millis = [mark[1] for m in roles[role] for mark in m.between(event, start, end)]
+            if millis:
+                print(f"    {role} {event} n={len(millis)}: {spread(millis, 0)}")
+
+
 def edits(start, end):
+    steps(start, end)
     stages, latest = collections.defaultdict(list), collections.Counter()
     for time, version in observer.between("acknowledged", start, end):
         steps = {m.name: (m.first_with("heard", version), m.first_with("shown", version)) for m in roles["serve"]}
@@ -173,8 +184,10 @@ for (start, _, number), (end, version) in zip(uploads, observer.marks["live"] if
             edits(sender.first - 10, sender.first)
             uses("at rest", sender.first - 10, sender.first, ("serve", "commit", "pointer", "store", "load"))
         continue
-    sent = sender.use(start, end)[0]["out"] * (end - start)
-    print(f"replace {number}: live after {end - start:.2f} s, {sent:.0f} MB sent; echo {spread(echo_times(roles['serve'], start, end))}",
+    use = sender.use(start, end)[0]
+    sent, cores = use["out"] * (end - start), (use["own"] + use["other"]) * (end - start)
+    received = sum(m.use(start, end)[0]["in"] for m in roles["build"]) * (end - start)
+    print(f"replace {number}: live after {end - start:.2f} s, {sent:.0f} MB sent, {received:.0f} received, {cores:.0f} core-seconds; echo {spread(echo_times(roles['serve'], start, end))}",
           *(f"without {note[2]}" for note in roles["build"][0].notes if note[1] == "off" and start - 3 <= note[0] <= start + 3),
           *(f"{note[2]} on {m.name}" for m in machines for note in m.notes if note[1] == "fault" and start <= note[0] <= start + 8))
     requests(start, max(end, start + 8))
