@@ -29,6 +29,7 @@ public final class Trace {
         }
     }
 
+    public static final ThreadLocal<long[]> SUMS = ThreadLocal.withInitial(() -> new long[2]);
     private static volatile String off = "";
 
     public static boolean isOff(String part) {
@@ -188,6 +189,14 @@ edit("MajorityPut", r"startNanos = line.nanos\(\);", r'\g<0> if (length > 4 << 2
      r' result.thenRun(() -> Trace.took("put-both-hops", waitedMillis())); }')
 edit("MajorityPut", r"private boolean decided;", r"\g<0> private final long madeNanos = System.nanoTime();")
 edit("MajorityPut", r"put.end\(\);", r'\g<0> if (length > 4 << 20) { Trace.took("put-first-hop", waitedMillis()); }')
+edit("LargeObjectFiles", r"Path draft = folder.resolve", r"long began = System.nanoTime(); Trace.SUMS.set(new long[2]); \g<0>")
+edit("LargeObjectFiles", r"Disk.sync\(folder\);", r'\g<0> if (seal.length() > 4 << 20) { Trace.took("file", (System.nanoTime() - began) / 1_000_000);'
+     r' Trace.took("file-paced", Trace.SUMS.get()[0] / 1_000_000); Trace.took("file-on-disk", Trace.SUMS.get()[1] / 1_000_000); }')
+edit("BulkSyncs", r"(?s)(if \(!isQuiet\(\)\) \{.*?)(int permits.*?step.run\(\);)",
+     r"long began = System.nanoTime(); \1 long paced = System.nanoTime(); \2 Trace.SUMS.get()[0] += paced - began; Trace.SUMS.get()[1] += System.nanoTime() - paced;")
+edit("PacedSending", r"private final LinkPace link;", r"\g<0> private double allowed; private int ticks, held;")
+edit("PacedSending", r"double rate = flow.pace.*", r"\g<0> allowed += rate; ticks++; held += info.getInt(NOTSENT_BYTES) > 0 ? 1 : 0;")
+edit("PacedSending", r"flow.end\(\);", r'\g<0> if (ticks > 10) { Trace.took("flow-allowed-mb-s", (long) (allowed / ticks / 1e6)); Trace.took("flow", 4 * ticks); Trace.took("flow-backed-up-percent", 100 * held / ticks); } allowed = ticks = held = 0;')
 edit("BulkCores", r"reserved.othersAmong\(allowed\)", r'Trace.isOff("cores") ? allowed : \g<0>')
 edit("ReplicatedObjectStore", r"(largePuts = .*)putsAtOnce", r'\1Trace.knob("puts", putsAtOnce)')
 edit("PartUploads", r"Outcome outcome = earlierOrAdmit\(table, request, id\);", r'Trace.follow(table, "part-begun", number); \g<0>')

@@ -139,8 +139,8 @@ def stalls(start, end):
         print(f"    {name} at {time:.2f} stood for {millis} ms, {thread}:", *stack[:7])
 
 
-def steps(start, end):
-    for role in "commit", "build":
+def durations(start, end):
+    for role in "commit", "build", "store":
         for event in sorted({event for m in roles[role] for event in m.marks if event.startswith("took-")}):
             millis = [mark[1] for m in roles[role] for mark in m.between(event, start, end)]
             if millis:
@@ -148,7 +148,7 @@ def steps(start, end):
 
 
 def edits(start, end):
-    steps(start, end)
+    durations(start, end)
     stages, latest = collections.defaultdict(list), collections.Counter()
     for time, version in observer.between("acknowledged", start, end):
         steps = {m.name: (m.first_with("heard", version), m.first_with("shown", version)) for m in roles["serve"]}
