@@ -80,6 +80,9 @@ public final class Staging {
     private long nextChoiceBytes;
     private int shardingsSeen;
     private long indexDeadline;
+    /** Whether the holders that are still making the last index needn't be awaited. */
+    private BooleanSupplier hasIndexedEnough = () -> false;
+
     private long bytes;
 
     /** For work that leaves the table's number of shards as it is. */
@@ -122,7 +125,7 @@ public final class Staging {
         offered.clear();
     }
 
-    /** Has the copies fetch and index a row set, and waits until each shard is somewhere. {@link #await} waits for the others. */
+    /** Has the copies fetch and index a row set, and waits until each shard is somewhere. {@link #await} waits for the others, or for most holders of each shard. */
     public void index(RowSet set, long tableSeed, boolean areFilesNew) {
         seed = tableSeed;
         if (areFilesNew) {
@@ -151,18 +154,10 @@ public final class Staging {
                     .isAll());
         } while (findRoom(FileLayer.of(set)));
         indexDeadline = Math.min(indexDeadline, node.nowMillis() + STALL_MILLIS + 2 * (node.nowMillis() - startMillis));
-        if (asked.values().stream().noneMatch(StripeSet::isAll)) {
-            leaveLateShards(node.holders().sharding(table, set.shards()));
-        }
-    }
-
-    /** A holder that is late with its shards answers through the others, so it is awaited only briefly once most have theirs. */
-    private void leaveLateShards(Sharding sharding) {
-        BooleanSupplier mostHave = () -> sharding.isTrueOfMost(this::hasIndexed);
-        awaitIndexes(mostHave);
-        if (mostHave.getAsBoolean()) {
-            indexDeadline = Math.min(indexDeadline, node.nowMillis() + BRIEF_MILLIS);
-        }
+        Sharding sharding = node.holders().sharding(table, set.shards());
+        boolean isShared = asked.values().stream().noneMatch(StripeSet::isAll);
+        // A holder that is late with its shards answers through the others.
+        hasIndexedEnough = () -> isShared && sharding.isTrueOfMost(this::hasIndexed);
     }
 
     private boolean hasIndexed(String holder) {
@@ -284,7 +279,7 @@ public final class Staging {
             dispatch();
         }
         spreads().forEach(Spread::giveUp);
-        awaitIndexes(() -> false);
+        awaitIndexes(hasIndexedEnough);
         indexing.clear();
     }
 

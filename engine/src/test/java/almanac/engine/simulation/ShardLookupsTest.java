@@ -201,6 +201,30 @@ class ShardLookupsTest {
     }
 
     @Test
+    void aReplaceGoesOnWithOneIndexOfEachShardAndCommitsOnceMostHoldersHaveTheirs() {
+        Scene.wide(scene -> {
+            load(scene, 3);
+            List<Network.Hold> late = sharding(scene).holdersOf(0).stream()
+                    .limit(2)
+                    .map(holder -> scene.network.holdRequests(message ->
+                            message.to().equals(holder) && message.what().equals("Index-rows")))
+                    .toList();
+            List<String> sent = new ArrayList<>();
+            scene.network.watch(message -> sent.add(message.what()));
+
+            CompletableFuture<Long> replace = scene.start(scene.upload(TABLE, "", file(ROWS, "second")));
+            scene.cluster.within(2000, "it seeks duplicates", () -> sent.contains("Seek-duplicates"));
+            scene.outside.sleep(2000);
+            assertThat(replace).isNotDone();
+
+            late.getFirst().release();
+            scene.outside.sleep(200);
+            assertThat(replace).isCompleted();
+            assertThat(late.getLast().count()).isPositive();
+        });
+    }
+
+    @Test
     void aNodeThatIsCutOffFromAHolderForwardsToOneThatIsNot() {
         Scene.nightly(scene -> {
             load(scene, 1);
