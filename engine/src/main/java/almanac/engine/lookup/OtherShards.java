@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Sharding;
+import almanac.engine.cluster.Delays;
 import almanac.engine.cluster.Members;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;

@@ -1,7 +1,9 @@
 package almanac.server.store;
 
+import almanac.engine.cluster.Delays;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.ObjectNames;
 import almanac.server.disk.ObjectRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,6 +76,7 @@ final class RangeReads {
     private final Set<Get> open = ConcurrentHashMap.newKeySet();
     private final Queue<Get> submitted = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean wakeUpPending = new AtomicBoolean();
+    private final Delays delays = new Delays();
     private long usualNanos;
     private long lastAnswerNanos;
     private volatile boolean closed;
@@ -108,10 +111,15 @@ final class RangeReads {
     }
 
     private void takeSubmitted() {
+        long nowMillis = line.nanos() / 1_000_000;
         for (int taken = 0; taken < 4 * BATCH_GETS; taken++) {
             Get get = submitted.poll();
             if (get == null) {
                 break;
+            }
+            // Every holder has a new pack in memory, and the one that answers last may not even have it yet.
+            if (lane == Lane.PROMPT && get.range.name().startsWith(ObjectNames.PACKS)) {
+                get.search.prefer(holder -> delays.rankOf(holder.node().id(), nowMillis));
             }
             advance(get);
         }
@@ -214,6 +222,8 @@ final class RangeReads {
         if (answers != null) {
             lastAnswerNanos = line.nanos();
             usualNanos += (lastAnswerNanos - batch.sentNanos - usualNanos) / 8;
+            delays.note(
+                    replica.node().id(), (lastAnswerNanos - batch.sentNanos) / 1_000_000, lastAnswerNanos / 1_000_000);
         }
         outbox.lateInFlight -= batch.late ? 1 : 0;
         for (int i = 0; i < batch.gets.size(); i++) {

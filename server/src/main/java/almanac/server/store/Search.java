@@ -3,11 +3,14 @@ package almanac.server.store;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +31,7 @@ final class Search {
     Search(Placement placement, String name) {
         this.placement = placement;
         this.name = name;
-        this.ranked = placement.nearFirst(name);
+        this.ranked = new ArrayList<>(placement.nearFirst(name));
     }
 
     /** The best node not yet asked, preferring responsive ones. The others are asked only if the verdict needs them. */
@@ -43,6 +46,13 @@ final class Search {
         }
         asked.set(choice);
         return ranked.get(choice);
+    }
+
+    /** Before the first node is asked. Of the holders that are equally near, those with the lower rank then come first. */
+    void prefer(ToIntFunction<Replica> rank) {
+        ranked.subList(0, placement.replicas())
+                .sort(Comparator.comparing((Replica holder) -> !placement.isNear(holder))
+                        .thenComparingInt(rank));
     }
 
     boolean hasUnasked() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +30,32 @@ class NearReplicasTest {
 
                     assertThat(first.node().zone()).isEqualTo(zone);
                     assertThat(placement.holders("base/" + object)).contains(first);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aPreferenceOrdersOnlyTheHoldersThatAreEquallyNear(@TempDir Path folder) {
+        try (StoreCluster cluster = new StoreCluster(folder, 6, Map.of())) {
+            for (String zone : List.of("", "a")) {
+                Placement placement = new Placement(inZones(cluster), null, zone);
+                for (int object = 0; object < 100; object++) {
+                    List<Replica> usual = placement.nearFirst("pack/" + object);
+                    Search search = new Search(placement, "pack/" + object);
+
+                    search.prefer(node -> -usual.indexOf(node));
+
+                    List<Replica> asked = Stream.generate(() -> search.next(_ -> true))
+                            .limit(6)
+                            .toList();
+                    assertThat(asked.stream().map(usual::indexOf))
+                            .isEqualTo(zone.isEmpty() ? List.of(2, 1, 0, 3, 4, 5) : List.of(0, 2, 1, 3, 4, 5));
+                    asked.subList(3, 6).forEach(other -> search.record(other, Wire.Found.NO));
+                    search.record(asked.getFirst(), Wire.Found.NO);
+                    assertThat(search.isProvenMissing()).isFalse();
+                    search.record(asked.get(1), Wire.Found.NO);
+                    assertThat(search.isProvenMissing()).isTrue();
                 }
             }
         }

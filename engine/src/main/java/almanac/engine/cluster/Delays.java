@@ -1,13 +1,13 @@
-package almanac.engine.lookup;
+package almanac.engine.cluster;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * How long other nodes have lately taken over shard calls. A figure rises at once and falls gradually, also with no news, so a
+ * How long other nodes have lately taken over small calls. A figure rises at once and falls gradually, also with no news, so a
  * node that was passed over is tried again. Any thread; a lost update costs nothing.
  */
-final class Delays {
+public final class Delays {
     private static final long HALF_LIFE_MILLIS = 250;
 
     /** Less than this is as good as none. */
@@ -17,7 +17,7 @@ final class Delays {
 
     private final Map<String, Delay> delays = new ConcurrentHashMap<>();
 
-    long of(String node, long nowMillis) {
+    public long of(String node, long nowMillis) {
         Delay delay = delays.get(node);
         if (delay == null) {
             return 0;
@@ -31,11 +31,11 @@ final class Delays {
     }
 
     /** Nodes whose delays are within a factor of about four have the same rank. */
-    int rankOf(String node, long nowMillis) {
+    public int rankOf(String node, long nowMillis) {
         return (Long.SIZE + 1 - Long.numberOfLeadingZeros(of(node, nowMillis) / PROMPT_MILLIS)) / 2;
     }
 
-    void note(String node, long millis, long nowMillis) {
+    public void note(String node, long millis, long nowMillis) {
         if (millis >= PROMPT_MILLIS && millis > of(node, nowMillis)) {
             delays.put(node, new Delay(millis, nowMillis));
         }
