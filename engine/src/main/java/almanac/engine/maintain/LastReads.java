@@ -52,6 +52,8 @@ public final class LastReads {
     }
 
     private void save(List<TableName> tables) {
+        // Most batches need no swap, so a round would hold up all other tasks for as long as it takes.
+        node.scheduler().sleep(1);
         long now = node.scheduler().wallMillis();
         Transaction notes = new Transaction();
         for (TableName table : tables) {
