@@ -51,6 +51,12 @@ final class LogFile {
     private static final int GROUP_AT = 9;
     private static final int NAME_AT = 14;
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(1 << 20);
+    /**
+     * Linux may keep the bytes of one write in one page of its cache. Each group that lands there is then counted as a write of the
+     * whole page, and on some file systems is one.
+     */
+    private static final int PAGE_BYTES = 32 << 10;
+
     private static final byte LIVE = 0;
     private static final byte DELETED = (byte) 0xd5;
 
@@ -153,7 +159,9 @@ final class LogFile {
             int ahead = Math.min(size, ZEROS.capacity());
             if (size > zeroedTo && space.tryClaim(ahead, Purpose.BULK_PUT)) {
                 try {
-                    Disk.write(channel, size, ZEROS.slice(0, ahead));
+                    for (int at = 0; at < ahead; at += PAGE_BYTES) {
+                        Disk.write(channel, size + at, ZEROS.slice(0, Math.min(PAGE_BYTES, ahead - at)));
+                    }
                 } finally {
                     space.settle(ahead);
                 }
