@@ -59,13 +59,14 @@ final class Rehearsals {
         });
     }
 
-    static void start(Engine engine, @Nullable RowParser parser) {
-        if (Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES) {
+    /** @param spansHosts whether the cluster does. Otherwise all its nodes would take the idle cores at once */
+    static void start(Engine engine, @Nullable RowParser parser, boolean spansHosts) {
+        if (Runtime.getRuntime().maxMemory() < (spansHosts ? LEAST_HEAP_BYTES / 2 : LEAST_HEAP_BYTES)) {
             return;
         }
         int cores = Runtime.getRuntime().availableProcessors();
         inBackground(() -> {
-            if (awaitIdleAmong(cores)) {
+            if (awaitIdle(spansHosts ? Math.clamp(cores / 2, 1, LEAST_IDLE_CORES) : LEAST_IDLE_CORES, cores)) {
                 if (parser != null) {
                     inBackground(() -> {
                         for (int round = 0; round < ROUNDS; round++) {
@@ -123,13 +124,13 @@ final class Rehearsals {
         return names;
     }
 
-    private static boolean awaitIdleAmong(int cores) {
+    private static boolean awaitIdle(int wanted, int cores) {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         // Each figure is of the time since the last.
         var _ = system.getCpuLoad();
         for (int look = 0; look < MOST_LOOKS; look++) {
             LockSupport.parkNanos(LOOK_MILLIS * 1_000_000);
-            if (Math.min(1, 1 - system.getCpuLoad()) * cores >= LEAST_IDLE_CORES) {
+            if (Math.min(1, 1 - system.getCpuLoad()) * cores >= wanted) {
                 return true;
             }
         }

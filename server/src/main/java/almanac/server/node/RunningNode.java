@@ -318,7 +318,7 @@ public final class RunningNode implements AutoCloseable {
             door.open();
         }
         if (parser != null || self.has(Role.COMMIT) || self.has(Role.SERVE)) {
-            Rehearsals.start(engine, parser);
+            Rehearsals.start(engine, parser, cluster.spansHosts());
         }
         if (!self.roles().equals(List.of(Role.POINTER))) {
             Rehearsals.linkZstd();
