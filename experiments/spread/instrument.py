@@ -220,3 +220,6 @@ edit("ObjectWriter", r"sequence \+= node.store", r'sequence += Trace.isOff("choi
 edit("CommitQueues", r"if \(pointer.generation\(\) > newest", r'\g<0> && !Trace.isOff("queues")')
 edit("PacedSending", r"blind \|\| rate", r'Trace.isOff("pace") || \g<0>')
 edit("PacedSending", r"if \(sending && !", r'\g<0>Trace.isOff("pace") && !')
+edit("RangeReads", r"get.range.name\(\).startsWith\(ObjectNames.PACKS\)", r'\g<0> && !Trace.isOff("replica")')
+edit("Staging", r"hasIndexedEnough = \(\) -> isShared.*", r'\g<0> if (Trace.isOff("overlap")) { awaitIndexes(hasIndexedEnough);'
+     r" indexDeadline = Math.min(indexDeadline, node.nowMillis() + BRIEF_MILLIS); hasIndexedEnough = () -> false; }")
