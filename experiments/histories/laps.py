@@ -30,7 +30,9 @@ def patch(name, *changes):
 large = "upload.plan() instanceof UploadPlan.Replace && work.replacement().file().rows() > 2e6"
 patch("Receiver", ("compared.finish();", lap("parsed", "rows > 2e6"), lap("compared", "rows > 2e6")))
 patch("Difference", ("Run inserts;", lap("begun"), ""), ("inserts = runOf(", lap("sorted"), ""), ("long shared = shared();", lap("changed"), ""))
-patch("UploadWorkflow", ("Prepared work = staged(built);", lap("built", large.replace("work.replacement()", "built")), lap("staged", large)),
-      ("work = withHeadStart(withinRemovals(work));", "", lap("head", large)),
-      ("checkKept(work.table(), work.replacement(), work.rebased());", lap("rebased", large), lap("kept", large)),
-      ("Outcome outcome = send(work, pins);", lap("caught", large), lap("done", large)))
+patch("UploadWorkflow", ("Prepared work = staged(built.replacement(), built.builtOn());", lap("built", large.replace("work.replacement()", "built.replacement()")), lap("staged", large)),
+      ("Prepared work = withMerges(built, sent, atBase);", "", lap("merges", large)),
+      ("return new Prepared(table, file, arrivals.headStart.before(", lap("checked", large), ""),
+      ("Prepared work = soFar;", "", lap("rebased", large)),
+      ("long startMillis = node.nowMillis();", lap("fetched", large), ""),
+      ("Outcome outcome = send(work, pins, known);", lap("caught", large), lap("done", large)))
