@@ -99,11 +99,13 @@ public final class KeyBatch {
         ends[count++] = bytes.raw(source, offset, length).size();
     }
 
-    byte[] array() {
+    /** It has the keys end to end. */
+    public byte[] array() {
         return bytes.array();
     }
 
-    int start(int index) {
+    /** In that array. The key after the last starts where that one ends. */
+    public int start(int index) {
         return index == 0 ? 0 : ends[index - 1];
     }
 }
