@@ -53,7 +53,7 @@ public final class Values {
         if (has(index)) {
             int start = Span.start(spans[index]);
             at.moveTo(KINDS[kinds[index] - 1], bytes.array(), start, start + Span.length(spans[index]));
-        } else {
+        } else if (at.exists()) {
             at.moveTo(null, at.bytes, 0, 0);
         }
     }
@@ -65,6 +65,8 @@ public final class Values {
     /** Takes the values of an older layer. */
     public void addAll(Values older) {
         ValueAt value = new ValueAt();
+        reach(older.kinds.length);
+        bytes.reserve(older.bytes());
         for (int index = 0; index < older.kinds.length; index++) {
             if (older.has(index)) {
                 older.show(index, value);
@@ -99,6 +101,7 @@ public final class Values {
 
     /** Goes through some of the keys and a cursor side by side. */
     public void findIn(MergeCursor at, KeyBatch keys, int from, int to) {
+        reach(to);
         for (int index = from; index < to && at.next(); ) {
             while (index < to && at.compareTo(keys, index) > 0) {
                 index++;
@@ -114,11 +117,17 @@ public final class Values {
             return;
         }
         if (index >= kinds.length) {
-            kinds = Arrays.copyOf(kinds, 2 * index + 16);
-            spans = Arrays.copyOf(spans, kinds.length);
+            reach(2 * index + 16);
         }
         kinds[index] = (byte) (kind.ordinal() + 1);
         spans[index] = Span.of(bytes.size(), length);
         bytes.raw(source, offset, length);
+    }
+
+    private void reach(int keys) {
+        if (keys > kinds.length) {
+            kinds = Arrays.copyOf(kinds, Math.max(keys, 2 * kinds.length));
+            spans = Arrays.copyOf(spans, kinds.length);
+        }
     }
 }

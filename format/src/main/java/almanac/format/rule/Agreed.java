@@ -30,8 +30,9 @@ public record Agreed(List<Long> senders, List<Long> former) {
     }
 
     /** As {@link #equals}, without its iterators. */
+    @SuppressWarnings("ReferenceEquality") // Nearly all places share a few of these.
     boolean isLike(Agreed other) {
-        return areSame(senders, other.senders) && areSame(former, other.former);
+        return this == other || (areSame(senders, other.senders) && areSame(former, other.former));
     }
 
     Agreed and(long sender) {
