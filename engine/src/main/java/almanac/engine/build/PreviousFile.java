@@ -62,6 +62,12 @@ public final class PreviousFile implements AutoCloseable {
         return upload.plan() instanceof UploadPlan.Merge ? Damage.Check.ofLate(node.nowMillis(), kept) : sinceStart;
     }
 
+    /** Begins to check files that the upload is likely to keep. The check before its commit then shares those reads. */
+    public void checkAhead(List<FileRef> kept) {
+        Runnable check = () -> damage.lostAmong(kept, checkOf(kept));
+        node.scheduler().start("check kept files", () -> Tasks.attempt("check kept files", check));
+    }
+
     /** Whether the store has lost any of the table. */
     public boolean isDamaged(Table table) {
         return damage.survey(name, checkOf(table.files())) != null;

@@ -46,6 +46,7 @@ import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.rows.RowSet;
+import almanac.format.rule.Terms;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
@@ -308,10 +309,23 @@ final class UploadWorkflow {
     }
 
     private Prepared rebased(BuiltFile built) {
+        checkEditsAhead(built.builtOn());
         Prepared work = beforeRounds(built);
         // A merge's dry run has read the rows of just one file.
         return checkKept(
                 built.merge() != null && !upload.plan().commits() ? catchUp().to(work.table(), work) : advance(work));
+    }
+
+    /** Many edits take as long to check as to meet, on a slow disk or link. So the two overlap. */
+    private void checkEditsAhead(Table table) {
+        List<Run> runs = Stream.concat(table.snapshot().edits().stream(), table.base().notes().stream())
+                .toList();
+        if (upload.plan() instanceof UploadPlan.Replace
+                && upload.earlier() == Terms.Earlier.STAND
+                && Run.bytes(runs) > node.sizes().smallUploadBytes()) {
+            arrivals.previous.checkAhead(
+                    runs.stream().flatMap(run -> run.files().stream()).toList());
+        }
     }
 
     private Prepared beforeRounds(BuiltFile built) {

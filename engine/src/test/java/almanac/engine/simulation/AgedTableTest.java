@@ -322,6 +322,28 @@ class AgedTableTest {
     }
 
     @Test
+    void editsThatStayAreReadWholeOnceAndWhileTheHoldersMeetThem() {
+        Scene.aged(scene -> {
+            Aged aged = new Aged(scene, 1);
+            aged.putHalf();
+            aged.changeAll("new");
+            List<String> checks = aged.table().snapshot().edits().stream()
+                    .flatMap(run -> run.files().stream())
+                    .filter(file -> file.address() instanceof Address.Stored)
+                    .map(file -> "stream " + ObjectNames.of((Address.Stored) file.address()))
+                    .toList();
+            List<Network.Message> late = new ArrayList<>();
+
+            aged.upload("", () -> scene.network.watch(late::add));
+
+            List<String> sent = late.stream().map(Network.Message::what).toList();
+            assertThat(sent).containsOnlyOnceElementsOf(checks);
+            assertThat(late.subList(sent.indexOf(checks.getFirst()), late.size()))
+                    .anyMatch(Scene.starting("Meet"));
+        });
+    }
+
+    @Test
     void uploadThatWouldKeepLostEditsIsRefusedThoughTheHoldersHaveThem() {
         Scene.aged(scene -> {
             Aged aged = new Aged(scene, 1);
