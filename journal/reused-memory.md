@@ -43,6 +43,7 @@ Checking the owner in `Inbox` was weighed, and a buffer for each thread chosen i
 | The probe and its lists | lookup/Pass, DirectReads, view/MixedProbe, keyed/Prefetch | One thread at a time | They are cleared in a `finally`. The probe keeps the files reachable while their addresses are listed. | No. |
 | A slice of an HTTP reply | http/SlicedReply, Exchange.wrap | A worker, then the socket | It is wrapped without a copy, and cleared only once the write has succeeded. After a timeout it is never used again. | No. |
 | Frames between nodes | node/LinkFrames, CallingLink, LoopLinks | One loop | Messages are copied in and out. | No. |
+| A comparison's messages | cluster/BulkMessage, node/AnsweringLink | The comparing task; at the holder, the handler | The builder gives one back only if each of its calls has had a reply, and the holder only after the handler's reply. | No. A hedged call after the release fails. |
 | Followers' state and frames | follow/Followers, FrameCache | The followers' thread | Tasks post their results there. A connection copies each frame. | Frames are shared, and never change. |
 
 ## Files and mappings

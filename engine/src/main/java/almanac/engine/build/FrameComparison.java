@@ -1,6 +1,7 @@
 package almanac.engine.build;
 
 import almanac.engine.catalog.Sharding;
+import almanac.engine.cluster.BulkMessage;
 import almanac.engine.cluster.Sides;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
@@ -45,7 +46,7 @@ final class FrameComparison {
     /** A stripe always goes to the same holder first, since that has its {@link HiddenRows}. */
     private record Share(StripeSet stripes, List<String> holders) {}
 
-    private record Part(List<String> holders, byte[] message) {}
+    private record Part(List<String> holders, BulkMessage message) {}
 
     private record Joined(Matched rows, long baseVersion, byte[] betterCodec) {}
 
@@ -82,7 +83,8 @@ final class FrameComparison {
         List<Share> shares = shares();
         List<Part> parts = node.compute(() -> shares.stream()
                 .filter(share -> FramePart.hasRows(frame, share.stripes()))
-                .map(share -> new Part(share.holders(), FramePart.encode(call.encode(), frame, share.stripes())))
+                .map(share -> new Part(
+                        share.holders(), new BulkMessage(FramePart.encode(call.encode(), frame, share.stripes()))))
                 .toList());
         List<CompletableFuture<byte @Nullable []>> asked = new ArrayList<>();
         parts.forEach(part -> asked.add(ask(part)));
@@ -92,6 +94,7 @@ final class FrameComparison {
             return null;
         }
         Joined joined = node.compute(() -> joined(frame, parts, replies, packing));
+        parts.forEach(part -> part.message().release());
         // The difference is built on this node's table, which must have every merge that a holder had.
         if (joined.baseVersion() > call.baseVersion()
                 && joined.baseVersion() > node.table(name).base().version()) {
@@ -146,10 +149,8 @@ final class FrameComparison {
                         node.scheduler(),
                         part.holders(),
                         HEDGE_MILLIS,
-                        holder -> (holder.equals(node.id())
-                                        ? node.calls().receive(part.message())
-                                        : node.calls()
-                                                .sendAtOnce(holder, part.message(), /* isSmall= */ false, REPLY_MILLIS))
+                        holder -> part.message()
+                                .send((array, length) -> node.calls().sendBulk(holder, array, length, REPLY_MILLIS))
                                 .thenApply(CompareCall.Reply::required))
                 .exceptionally(_ -> null);
     }
@@ -178,7 +179,7 @@ final class FrameComparison {
         RowPacker fresh = packing.packer();
         for (int part = 0; part < parts.size(); part++) {
             FramePart.addRows(
-                    parts.get(part).message(), codec, replies.get(part).fresh(), fresh);
+                    parts.get(part).message().array(), codec, replies.get(part).fresh(), fresh);
         }
         return fresh.take();
     }

@@ -119,6 +119,11 @@ public final class Calls {
         return isSmall ? peers.sendSmall(node, message, timeoutMillis) : peers.send(node, message, timeoutMillis);
     }
 
+    /** The same by {@link Peers#sendBulk}, to any node. */
+    public CompletableFuture<byte[]> sendBulk(String node, byte[] array, int length, long timeoutMillis) {
+        return node.equals(self) ? receive(array) : peers.sendBulk(node, array, length, timeoutMillis);
+    }
+
     /** The future fails with the handler's {@link AlmanacException}, or with {@code UNAVAILABLE}. Tasks only, if it goes to this node and is answered neither in a task of its own nor {@linkplain #answerAnywhere anywhere}. */
     public <R> CompletableFuture<R> send(String node, Call<R> call, long timeoutMillis) {
         String name = TAGS.get(call.getClass());

@@ -1,5 +1,6 @@
 package almanac.engine.port;
 
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 
 /** Carries messages to the {@code Engine.receive} of other nodes. */
@@ -10,5 +11,13 @@ public interface Peers {
     /** As {@link #send}, for small and frequent calls. Any thread; on an event loop the reply comes on the same. */
     default CompletableFuture<byte[]> sendSmall(String node, byte[] message, long timeoutMillis) {
         return send(node, message, timeoutMillis);
+    }
+
+    /**
+     * As {@link #send}, for calls that carry gigabytes between them. The message is the array's first so many bytes, and is no longer
+     * read once the reply has come. Its handler may get it in a longer array, and must not read that after its reply.
+     */
+    default CompletableFuture<byte[]> sendBulk(String node, byte[] array, int length, long timeoutMillis) {
+        return send(node, Arrays.copyOf(array, length), timeoutMillis);
     }
 }

@@ -3,10 +3,12 @@ package almanac.format.rows;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
+import almanac.format.bytes.Spares;
 import almanac.format.codec.Codec;
 import almanac.format.codec.Codecs;
 import almanac.format.codec.Stripes;
 import almanac.format.keyed.Slice;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,15 +18,15 @@ import java.util.stream.IntStream;
  *
  * @param codec as {@link Codecs#toBytes} gives it
  * @param starts where each of all the stripes starts in {@code rows}, and then where the last ends
- * @param rows the whole message, which ends with the packed rows and room for a word
+ * @param rows the whole message, which has the packed rows and then room for a word
  */
 public record FramePart(byte[] codec, int[] starts, byte[] rows) {
     public static FramePart of(PackedFrame frame, StripeSet stripes) {
-        return decode(new Decoder(encode(new Encoder(), frame, stripes)));
+        return decode(new Decoder(encode(new Encoder(), frame, stripes).array()));
     }
 
-    /** A whole message: its head, and then the part. The rows are copied just once, since all of a file goes this way. */
-    public static byte[] encode(Encoder head, PackedFrame frame, StripeSet stripes) {
+    /** A whole message, at the start of one of the {@link Spares}: its head, and then the part. The rows are copied just once, since all of a file goes this way. */
+    public static ByteBuffer encode(Encoder head, PackedFrame frame, StripeSet stripes) {
         OpenFrame in = frame.open();
         FrameReader reader = new FrameReader(FrameScan.AHEAD_BYTES);
         int[] starts = IntStream.rangeClosed(0, Stripes.COUNT)
@@ -40,11 +42,13 @@ public record FramePart(byte[] codec, int[] starts, byte[] rows) {
                 .ints(ends)
                 .number(rowBytes)
                 .size();
-        byte[] message = Arrays.copyOf(head.toBytes(), at + rowBytes);
+        byte[] message = Spares.take(at + rowBytes);
+        System.arraycopy(head.array(), 0, message, 0, at);
         for (StripeSet.Range range : stripes.ranges()) {
             at = Blocks.copy(frame.blocks(), starts[range.first()], starts[range.end()], message, at);
         }
-        return message;
+        Arrays.fill(message, at, at + Long.BYTES, (byte) 0);
+        return ByteBuffer.wrap(message, 0, at + Long.BYTES);
     }
 
     public static FramePart decode(Decoder in) {

@@ -88,7 +88,7 @@ class RowMatcherTest {
 
             Predicate<List<String>> isRepeat = row -> row.equals(standing.get(row.getFirst()));
             FramePart.addRows(
-                    FramePart.encode(new Encoder(), frame, StripeSet.ALL),
+                    FramePart.encode(new Encoder(), frame, StripeSet.ALL).array(),
                     frame.frame().codec(),
                     heard.kept.build().toArray(),
                     packer);

@@ -2,12 +2,14 @@ package almanac.server.node;
 
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
+import almanac.format.bytes.Spares;
 import almanac.server.net.PeerNetwork;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -20,6 +22,7 @@ final class AnsweringLink extends LinkFrames {
     private final PeerNetwork network;
     private final Function<byte[], CompletableFuture<byte[]>> answer;
     private final Channel channel;
+    private final boolean isBulk;
 
     private AnsweringLink(
             HttpServerRequest opening, PeerNetwork network, Function<byte[], CompletableFuture<byte[]>> answer) {
@@ -27,6 +30,7 @@ final class AnsweringLink extends LinkFrames {
         this.network = network;
         this.answer = answer;
         this.channel = ((ConnectionBase) opening.connection()).channel();
+        this.isBulk = Boolean.parseBoolean(opening.getHeader(CallingLink.BULK_HEADER));
     }
 
     static void serve(
@@ -40,10 +44,20 @@ final class AnsweringLink extends LinkFrames {
     }
 
     @Override
+    byte[] arrayFor(int length) {
+        return isBulk ? Spares.take(length) : super.arrayFor(length);
+    }
+
+    @Override
     void received(int number, byte[] message) {
-        CompletableFuture<byte[]> reply = answer.apply(message).exceptionally(_ -> CallingLink.FAILED);
+        CompletableFuture<byte[]> answered = answer.apply(message);
+        if (isBulk) {
+            // A handler that has failed may have left work behind.
+            var _ = answered.thenRun(() -> Spares.give(message));
+        }
+        CompletableFuture<byte[]> reply = answered.exceptionally(_ -> CallingLink.FAILED);
         if (reply.isDone()) {
-            write(number, reply.resultNow());
+            write(number, ByteBuffer.wrap(reply.resultNow()));
         } else {
             var _ = reply.thenAcceptAsync(bytes -> writeLate(number, bytes), channel.eventLoop());
         }
@@ -88,7 +102,7 @@ final class AnsweringLink extends LinkFrames {
         if (channel.bytesBeforeWritable() + unsentBytes() > MOST_UNREAD_BYTES) {
             close();
         } else {
-            write(number, reply);
+            write(number, ByteBuffer.wrap(reply));
         }
     }
 }

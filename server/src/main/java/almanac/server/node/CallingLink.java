@@ -1,6 +1,7 @@
 package almanac.server.node;
 
 import almanac.engine.core.ErrorCode;
+import almanac.engine.port.Peers;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import io.netty.channel.ChannelHandlerContext;
@@ -8,6 +9,7 @@ import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.internal.ContextInternal;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,18 +18,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One event loop's own connection to another node, for small and frequent calls. It begins as a request to that node's HTTP
+ * One event loop's own connection to another node, for small and frequent calls or else for bulk ones. It begins as a request to that node's HTTP
  * port, which checks who is calling. Once it has failed it stays so, and another takes its place. It belongs to its loop.
  */
 final class CallingLink extends LinkFrames {
     static final String PATH = "/internal/link";
+
+    /** If it is true, the link carries only what {@link Peers#sendBulk} sends. A node that ignores it just makes more garbage. */
+    static final String BULK_HEADER = "almanac-bulk-calls";
 
     /** The reply to a call that the other node couldn't handle. */
     static final byte[] FAILED = {};
 
     private static final long CHECK_MILLIS = 50;
 
-    private record Pending(byte[] message, long endNanos, CompletableFuture<byte[]> reply) {}
+    private record Pending(ByteBuffer message, long endNanos, CompletableFuture<byte[]> reply) {}
 
     private final NodeConfig node;
     private final ContextInternal loop;
@@ -38,14 +43,18 @@ final class CallingLink extends LinkFrames {
     private boolean isChecking;
     private boolean hasFailed;
 
-    CallingLink(NodeConfig node, PeerNetwork network, ContextInternal loop) {
+    CallingLink(NodeConfig node, PeerNetwork network, ContextInternal loop, boolean isBulk) {
         this.node = node;
         this.loop = loop;
         this.client = loop.owner().createHttpClient(network.clientOptions());
         loop.runOnContext(_ -> network.open(
                         client,
                         network.request(
-                                HttpMethod.CONNECT, node.host(), node.url().getPort(), PATH))
+                                        HttpMethod.CONNECT,
+                                        node.host(),
+                                        node.url().getPort(),
+                                        PATH)
+                                .putHeader(BULK_HEADER, Boolean.toString(isBulk)))
                 .compose(request -> request.exceptionHandler(_ -> {}).connect())
                 .expecting(HttpResponseExpectation.SC_OK)
                 .onSuccess(response -> {
@@ -60,7 +69,7 @@ final class CallingLink extends LinkFrames {
         return !hasFailed && node.equals(wanted);
     }
 
-    void send(byte[] message, long timeoutMillis, CompletableFuture<byte[]> reply) {
+    void send(ByteBuffer message, long timeoutMillis, CompletableFuture<byte[]> reply) {
         long now = System.nanoTime();
         pending.put(++lastNumber, new Pending(message, now + TimeUnit.MILLISECONDS.toNanos(timeoutMillis), reply));
         if (isConnected()) {

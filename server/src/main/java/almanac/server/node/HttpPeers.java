@@ -31,7 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Carries the engine's calls between nodes, as HTTP/2 streams on one connection to each. Small ones go by {@link LoopLinks}. */
+/** Carries the engine's calls between nodes, as HTTP/2 streams on one connection to each. Small ones and bulk ones go by {@link LoopLinks} of their own. */
 final class HttpPeers implements Peers {
     static final String PATH = "/internal/call";
     private static final int WINDOW_BYTES = 16 << 20;
@@ -55,14 +55,16 @@ final class HttpPeers implements Peers {
     private final PeerNetwork network;
     private final Vertx vertx;
     private final Context context;
-    private final LoopLinks loopLinks;
+    private final LoopLinks smallLinks;
+    private final LoopLinks bulkLinks;
     private final Map<String, Link> links = new ConcurrentHashMap<>();
 
     HttpPeers(ClusterConfig cluster, PeerNetwork network, Vertx vertx) {
         this.network = network;
         this.vertx = vertx;
         this.context = vertx.getOrCreateContext();
-        this.loopLinks = new LoopLinks(network, context);
+        this.smallLinks = new LoopLinks(network, context, /* isBulk= */ false);
+        this.bulkLinks = new LoopLinks(network, context, /* isBulk= */ true);
         learn(cluster);
     }
 
@@ -93,6 +95,18 @@ final class HttpPeers implements Peers {
                         .end());
     }
 
+    /** Answers the calls of a link that another node opens. */
+    static void serveLink(HttpServerRequest request, PeerNetwork network, Engine engine) {
+        AnsweringLink.serve(request, network, message -> {
+            CompletableFuture<byte[]> reply = engine.receive(message);
+            if (message.length <= Limits.LIGHT_BYTES) {
+                return reply;
+            }
+            Charge charge = charged(engine, message.length);
+            return reply.whenComplete((_, _) -> charge.close());
+        });
+    }
+
     /** Vert.x would gather it in a buffer that grows, which copies it three times on a loop that also answers lookups. */
     private static io.vertx.core.Future<byte[]> bodyOf(HttpServerRequest request) {
         String declared = request.getHeader("content-length");
@@ -109,15 +123,20 @@ final class HttpPeers implements Peers {
         return request.end().map(_ -> body.array());
     }
 
-    /** A heavy message is in memory before anyone knows whose it is, and after. It leaves that much less room. */
     private static <T> io.vertx.core.Future<T> counting(
             Engine engine, int bytes, Supplier<io.vertx.core.Future<T>> work) {
         if (bytes <= Limits.LIGHT_BYTES) {
             return work.get();
         }
+        Charge charge = charged(engine, bytes);
+        return io.vertx.core.Future.succeededFuture().compose(_ -> work.get()).onComplete(_ -> charge.close());
+    }
+
+    /** A heavy message is in memory before anyone knows whose it is, and after. It leaves that much less room. */
+    private static Charge charged(Engine engine, int bytes) {
         Charge charge = engine.budget().open(Budget.NODES);
         charge.force(bytes);
-        return io.vertx.core.Future.succeededFuture().compose(_ -> work.get()).onComplete(_ -> charge.close());
+        return charge;
     }
 
     private static Buffer wrap(byte[] bytes) {
@@ -138,6 +157,15 @@ final class HttpPeers implements Peers {
 
     @Override
     public CompletableFuture<byte[]> sendSmall(String node, byte[] message, long timeoutMillis) {
+        return send(smallLinks, node, ByteBuffer.wrap(message), timeoutMillis);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> sendBulk(String node, byte[] array, int length, long timeoutMillis) {
+        return send(bulkLinks, node, ByteBuffer.wrap(array, 0, length), timeoutMillis);
+    }
+
+    private CompletableFuture<byte[]> send(LoopLinks loopLinks, String node, ByteBuffer message, long timeoutMillis) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         Link link = links.get(node);
         if (link == null) {

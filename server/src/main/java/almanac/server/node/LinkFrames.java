@@ -2,12 +2,14 @@ package almanac.server.node;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.core.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One end of a link between two nodes' event loops. Each frame is a length, a call's number and a message, and replies come in
  * any order. What a loop writes in one turn leaves together. It belongs to the channel's loop.
  */
+@SuppressWarnings("ByteBufferBackingArray") // A message is the start of its array.
 abstract class LinkFrames extends ByteToMessageDecoder {
     private static final int HEAD_BYTES = 2 * Integer.BYTES;
 
@@ -22,7 +25,17 @@ abstract class LinkFrames extends ByteToMessageDecoder {
     private @Nullable ByteBuf unsent;
     private final Runnable flush = this::flush;
 
+    /** The message that is arriving, up to where it has. */
+    private @Nullable ByteBuffer arriving;
+
+    private int arrivingNumber;
+
     abstract void received(int number, byte[] message);
+
+    /** Where a message of that length is gathered. */
+    byte[] arrayFor(int length) {
+        return new byte[length];
+    }
 
     /** Whether to go on with the frames that have come. */
     boolean takesMore() {
@@ -48,14 +61,18 @@ abstract class LinkFrames extends ByteToMessageDecoder {
         return unsent == null ? 0 : unsent.readableBytes();
     }
 
-    /** Only once it is connected. */
-    final void write(int number, byte[] message) {
+    /** Only once it is connected. It copies the message, which is the start of an array. */
+    final void write(int number, ByteBuffer message) {
         ChannelHandlerContext link = requireNonNull(context);
         if (unsent == null) {
-            unsent = link.alloc().ioBuffer(1024 + message.length);
+            unsent = link.alloc().ioBuffer(1024 + message.limit());
             link.executor().execute(flush);
         }
-        unsent.writeInt(message.length).writeInt(number).writeBytes(message);
+        unsent.writeInt(message.limit()).writeInt(number).writeBytes(message.array(), 0, message.limit());
+        // The next would have the buffer grow, which copies it.
+        if (message.limit() > Limits.LIGHT_BYTES) {
+            flush();
+        }
     }
 
     final void flush() {
@@ -77,14 +94,23 @@ abstract class LinkFrames extends ByteToMessageDecoder {
 
     @Override
     protected final void decode(ChannelHandlerContext ignored, ByteBuf in, List<Object> out) {
-        while (in.readableBytes() >= HEAD_BYTES
-                && in.readableBytes() - HEAD_BYTES >= in.getInt(in.readerIndex())
-                && takesMore()) {
-            byte[] message = new byte[in.readInt()];
-            int number = in.readInt();
-            in.readBytes(message);
-            received(number, message);
+        while (arriving != null || (in.readableBytes() >= HEAD_BYTES && takesMore())) {
+            ByteBuffer message = arriving == null ? begin(in) : arriving;
+            int bytes = Math.min(in.readableBytes(), message.remaining());
+            in.readBytes(message.array(), message.position(), bytes);
+            if (message.position(message.position() + bytes).hasRemaining()) {
+                arriving = message;
+                return;
+            }
+            arriving = null;
+            received(arrivingNumber, message.array());
         }
+    }
+
+    private ByteBuffer begin(ByteBuf in) {
+        int length = in.readInt();
+        arrivingNumber = in.readInt();
+        return ByteBuffer.wrap(arrayFor(length), 0, length);
     }
 
     @Override

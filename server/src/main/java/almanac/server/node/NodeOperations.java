@@ -114,7 +114,7 @@ final class NodeOperations implements Operations {
             return true;
         }
         if (CallingLink.PATH.equals(path)) {
-            AnsweringLink.serve(request, network, engine::receive);
+            HttpPeers.serveLink(request, network, engine);
             return true;
         }
         if (copies != null && path.startsWith(Neighbours.PATH) && network.isFromNode(request)) {

@@ -10,10 +10,14 @@ import almanac.server.store.StoreCluster;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +33,7 @@ class LoopLinksTest {
     private final Vertx servers = PeerNetwork.eventLoops(1);
     private final Vertx spare = PeerNetwork.eventLoops(1);
     private final Vertx callers = PeerNetwork.eventLoops(1);
-    private final LoopLinks links = new LoopLinks(calling, spare.getOrCreateContext());
+    private final LoopLinks links = new LoopLinks(calling, spare.getOrCreateContext(), /* isBulk= */ false);
 
     @AfterEach
     void stop() {
@@ -73,6 +77,39 @@ class LoopLinksTest {
     }
 
     @Test
+    void bulkMessagesArriveWholeAndStaySoUntilTheirReplies() {
+        int calls = 200;
+        BlockingQueue<Runnable> answers = new LinkedBlockingQueue<>();
+        listen(message -> {
+            CompletableFuture<byte[]> reply = new CompletableFuture<>();
+            answers.add(() -> reply.complete(
+                    Arrays.copyOf(message, ByteBuffer.wrap(message).getInt())));
+            // Each is answered only after later ones have come, which must not have got its array.
+            while (answers.size() > (message[Integer.BYTES] == 0 ? 0 : 3)) {
+                answers.remove().run();
+            }
+            return reply;
+        });
+        LoopLinks bulk = new LoopLinks(calling, spare.getOrCreateContext(), /* isBulk= */ true);
+        Random dice = new Random(1);
+        List<CompletableFuture<Boolean>> areEchoes = new ArrayList<>();
+        for (int call = calls - 1; call >= 0; call--) {
+            byte[] array = new byte[310_000];
+            dice.nextBytes(array);
+            int length = dice.nextBoolean() ? dice.nextInt(5, 20) : dice.nextInt(295_000, 305_000);
+            CompletableFuture<byte[]> reply = new CompletableFuture<>();
+            bulk.send(
+                    node,
+                    ByteBuffer.wrap(array, 0, length).putInt(0, length).put(Integer.BYTES, (byte) call),
+                    PATIENT_MILLIS,
+                    reply);
+            areEchoes.add(reply.thenApply(echo -> Arrays.equals(echo, 0, echo.length, array, 0, length)));
+        }
+
+        assertThat(areEchoes).allMatch(CompletableFuture::join);
+    }
+
+    @Test
     void callsFailWhileTheNodeIsDownOrSilentAndThenGoThrough() {
         assertFails(send(2, PATIENT_MILLIS));
         listen(message -> message[0] == 1 ? new CompletableFuture<>() : completedFuture(message));
@@ -103,7 +140,7 @@ class LoopLinksTest {
 
     private CompletableFuture<byte[]> send(int message, long timeoutMillis) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
-        links.send(node, new byte[] {(byte) message}, timeoutMillis, reply);
+        links.send(node, ByteBuffer.wrap(new byte[] {(byte) message}), timeoutMillis, reply);
         return reply;
     }
 
