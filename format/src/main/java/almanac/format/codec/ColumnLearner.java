@@ -4,6 +4,7 @@ import almanac.format.bytes.Buffer;
 import almanac.format.bytes.Words;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,7 +84,8 @@ final class ColumnLearner {
         return chosen.form().equals(hoped.form()) ? column : withSymbols(chosen);
     }
 
-    /** For each width of code, that of the commonest cells. One that came only once says nothing of the other rows. */
+    /** For each width of code, that of the commonest cells. One that came only once says nothing of the other rows.
+     * They are sorted, so that files with the same cells get the same codec, and can be compared as bytes. */
     private List<Dictionary> dictionaries() {
         Map<ByteBuffer, Integer> counts = new LinkedHashMap<>();
         cells.forEach(cell -> counts.merge(ByteBuffer.wrap(cell), 1, Integer::sum));
@@ -98,7 +100,10 @@ final class ColumnLearner {
         }
         List<Dictionary> each = new ArrayList<>();
         for (int bits = 1; bits <= Math.min(Words.width(most), Dictionary.MAX_CODE_BITS); bits++) {
-            each.add(new Dictionary(common.subList(0, Math.min(most, (1 << bits) - 1))));
+            each.add(new Dictionary(common.stream()
+                    .limit(Math.min(most, (1 << bits) - 1))
+                    .sorted(Arrays::compareUnsigned)
+                    .toList()));
         }
         return each;
     }

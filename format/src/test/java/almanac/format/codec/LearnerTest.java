@@ -46,6 +46,20 @@ class LearnerTest {
     }
 
     @Test
+    void filesWithTheSameWordsGetTheSameCodecHoweverOftenEachComes() {
+        List<String> teams = List.of("payments", "search", "observability", "infrastructure");
+        List<byte[]> codecs = IntStream.range(0, teams.size())
+                .mapToObj(commonest -> AnyRows.chunk(IntStream.range(0, 10_000)
+                        .mapToObj(row -> List.of(
+                                "key" + (10_000 + row), teams.get(row % 2 == 0 ? commonest : random.nextInt(4))))
+                        .toList()))
+                .map(chunk -> Codecs.toBytes(new Learner(0).codecFor(chunk)))
+                .toList();
+
+        assertThat(codecs).allSatisfy(codec -> assertThat(codec).isEqualTo(codecs.getFirst()));
+    }
+
+    @Test
     void textTakesLessThanHalf() {
         assertThat(bytesOfARow(row -> List.of("https://www.example.com/" + "deep/".repeat(row % 20) + row)))
                 .isLessThan(25);
