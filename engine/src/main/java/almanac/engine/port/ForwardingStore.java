@@ -44,6 +44,11 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<Void> check(String name, long length) {
+        return store.check(name, length);
+    }
+
+    @Override
     public CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
         return store.list(prefix, after, limit);
     }

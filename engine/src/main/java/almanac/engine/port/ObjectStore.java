@@ -70,6 +70,11 @@ public interface ObjectStore {
     /** Reads a whole object in the bulk lane. After a replica fails, the sink may see a position again. */
     CompletableFuture<Void> stream(String name, long length, Sink sink);
 
+    /** Ends as a {@link #stream} would, but the bytes needn't come here. They are all read after this call has begun. */
+    default CompletableFuture<Void> check(String name, long length) {
+        return stream(name, length, (_, _) -> {});
+    }
+
     /**
      * Up to {@code limit} objects with the prefix whose names sort after {@code after}, in order; none at the end. It
      * omits no object that was put before the call and not deleted. It may show failed puts and deleted objects.

@@ -154,6 +154,18 @@ public final class CompressingStore extends ForwardingStore implements ClosableO
         return streamAsStored(name, length, new Unpacker((int) length, sink));
     }
 
+    /** A packed file is unpacked here, which a store node's checksums don't vouch for. */
+    @Override
+    public CompletableFuture<Void> check(String name, long length) {
+        if (!mayBePacked(name)) {
+            return store.check(name, length);
+        }
+        return withTable(
+                name,
+                Lane.BULK,
+                frames -> frames.equals(Frames.NONE) ? store.check(name, length) : stream(name, length, (_, _) -> {}));
+    }
+
     /** Streams an object of that plain length without unpacking it. */
     public CompletableFuture<Void> streamAsStored(String name, long length, Sink sink) {
         if (!mayBePacked(name)) {

@@ -55,6 +55,11 @@ record GuardedStore(ObjectStore store, VettedMap map) implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<Void> check(String name, long length) {
+        return store.check(name, length);
+    }
+
+    @Override
     public CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
         return store.list(prefix, after, limit);
     }

@@ -14,7 +14,7 @@ import java.util.function.LongPredicate;
 final class Downloads {
     private static final long PAUSE_OF_A_SUSPECT_MILLIS = 100;
     /** A node whose disk has stalled still answers probes. */
-    private static final long PAUSE_OF_A_STALL_MILLIS = 2000;
+    static final long PAUSE_OF_A_STALL_MILLIS = 2000;
 
     interface Receiver {
         void receive(Seal.Source source) throws IOException;

@@ -134,8 +134,10 @@ final class LaneServer implements AutoCloseable {
         } else {
             // Freeing and copying files is slow, and mustn't hold up reads. And the readers of two starting nodes wait
             // for what each owes the other.
-            ExecutorService pool =
-                    List.of(Wire.DELETE, Wire.VERIFY, Wire.PULL, Wire.OWED).contains(path) ? writers : readers;
+            ExecutorService pool = List.of(Wire.DELETE, Wire.VERIFY, Wire.CHECK, Wire.PULL, Wire.OWED)
+                            .contains(path)
+                    ? writers
+                    : readers;
             request.body().onSuccess(body -> offload(pool, request, () -> reply(request, 200, answer(request, body))));
         }
     }
@@ -148,7 +150,7 @@ final class LaneServer implements AutoCloseable {
         Long own = network.era();
         Long callers = PeerNetwork.eraOf(request);
         boolean reads = request.method().equals(HttpMethod.GET)
-                || List.of(Wire.STATE, Wire.LAG, Wire.READ, Wire.LIST, Wire.VERIFY)
+                || List.of(Wire.STATE, Wire.LAG, Wire.READ, Wire.LIST, Wire.VERIFY, Wire.CHECK)
                         .contains(request.path());
         if (own == null
                 && callers != null
@@ -224,6 +226,13 @@ final class LaneServer implements AutoCloseable {
             }
             case Wire.VERIFY -> {
                 Wire.NAMES.decode(body).forEach(name -> node.reads.verify(name, bytes -> {}));
+                yield Buffer.buffer();
+            }
+            case Wire.CHECK -> {
+                Wire.Range whole = Wire.RANGES.decode(body).getFirst();
+                if (node.reads.verify(whole.name(), bytes -> {}) != whole.length()) {
+                    throw ErrorCode.UNAVAILABLE.because("this node has no sound copy of that length");
+                }
                 yield Buffer.buffer();
             }
             default -> throw ErrorCode.INVALID_REQUEST.because("no such call, or none of that version");

@@ -85,17 +85,19 @@ final class LocalReads {
         });
     }
 
-    /** Checks a whole object, telling {@code pace} the size of each piece. */
-    void verify(String name, IntConsumer pace) {
+    /** Checks a whole object, telling {@code pace} the size of each piece. Returns its length, or -1 unless it is here and sound. */
+    int verify(String name, IntConsumer pace) {
         // A failure that another read reports meanwhile is newer than what this one has seen.
         boolean suspected = corrupt.containsKey(name);
+        int[] length = {-1};
         read(name, (seal, channel, start) -> {
-            readWhole(name, channel, start, pace);
+            length[0] = readWhole(name, channel, start, pace);
             if (suspected) {
                 corrupt.remove(name);
             }
             return new Wire.Answer(Wire.Found.YES, NOTHING);
         });
+        return length[0];
     }
 
     /**
@@ -153,8 +155,11 @@ final class LocalReads {
                 && Stream.of(Address.Kind.values()).map(ObjectNames::prefix).anyMatch(name::startsWith);
     }
 
-    private static void readWhole(String name, FileChannel channel, long start, IntConsumer pace) throws IOException {
-        new SealedReader(name, Disk.from(channel, start)).readContent((_, piece) -> pace.accept(piece.remaining()));
+    /** Returns its length. */
+    private static int readWhole(String name, FileChannel channel, long start, IntConsumer pace) throws IOException {
+        SealedReader reader = new SealedReader(name, Disk.from(channel, start));
+        reader.readContent((_, piece) -> pace.accept(piece.remaining()));
+        return reader.seal().length();
     }
 
     private Wire.Answer read(String name, Reading reading) {

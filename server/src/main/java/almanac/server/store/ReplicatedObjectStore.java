@@ -45,6 +45,7 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
 
     private final NearReplicas near;
     private final long usualLagMillis;
+    private final PeerNetwork network;
 
     private final FairQueue largePuts;
 
@@ -64,6 +65,7 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     /** @param zone the caller's, whose replicas it prefers */
     public ReplicatedObjectStore(ClusterConfig cluster, PeerNetwork network, String zone) {
         int transferLoops = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+        this.network = network;
         placement = new Placement(cluster, null, zone);
         StoreSettings settings = StoreSettings.of(cluster);
         usualLagMillis = settings.settleMillis() + settings.repairMillis();
@@ -216,6 +218,25 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
                     streamFromAny(name, length, sink);
                     return null;
                 }));
+    }
+
+    /** One node reads it where it lies. Anything but its prompt word that all is well leaves the verdict to a stream. */
+    @Override
+    public CompletableFuture<Void> check(String name, long length) {
+        ObjectRules.checkRange(name, 0, length);
+        Supplier<CompletableFuture<Void>> here = () -> stream(name, length, (_, _) -> {});
+        Replica replica = new Search(placement, name).next(Replica::streamsWell);
+        if (replica == null || network.versions().levels().lowest() < Wire.CHECK_LEVEL) {
+            return here.get();
+        }
+        return bulkCalls
+                .post(
+                        replica.node(),
+                        Wire.CHECK,
+                        Wire.RANGES.encode(List.of(new Wire.Range(name, 0, (int) length))),
+                        millis -> millis > Downloads.PAUSE_OF_A_STALL_MILLIS || replica.isSuspect())
+                .<Void>thenApply(_ -> null)
+                .exceptionallyCompose(_ -> here.get());
     }
 
     @Override

@@ -26,6 +26,11 @@ final class Wire {
     static final String OWED = "/store/1/owed";
     static final String ARRIVALS = "/store/1/arrivals";
     static final String VERIFY = "/store/1/verify";
+    /** From {@link #CHECK_LEVEL} on. It succeeds if the node has just read that range, which is a whole object, and found it sound. */
+    static final String CHECK = "/store/1/check";
+
+    static final int CHECK_LEVEL = 7;
+
     static final String PULL = "/store/1/pull";
     static final String LAG = "/store/1/lag";
     /** The header with the caller's epoch of the stores. */

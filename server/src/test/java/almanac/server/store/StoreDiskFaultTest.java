@@ -19,6 +19,8 @@ import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
 import almanac.server.disk.Seal;
+import almanac.server.net.PeerNetwork;
+import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -38,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -183,6 +186,36 @@ class StoreDiskFaultTest extends StoreScenario {
         assertThat(cluster.client().get(dataFile, LARGE - 1, 1, PROMPT).join())
                 .as("once the error has passed")
                 .hasSize(1);
+    }
+
+    @Test
+    void aCheckFindsABadBlockThatNobodyHasMetAndVouchesOnlyForThatLength() throws IOException {
+        start(1, Map.of());
+        put("file", LARGE, BULK);
+        PeerNetwork network = new PeerNetwork("test-secret");
+        network.reachLevel(Wire.CHECK_LEVEL);
+        Vertx loops = PeerNetwork.eventLoops(1);
+        try (ReplicatedObjectStore client = new ReplicatedObjectStore(cluster.config(), network)) {
+            Line line = new Line(loops, BULK, network);
+            Supplier<CompletableFuture<?>> atNode = () -> line.post(
+                    cluster.config().nodes().getFirst(),
+                    Wire.CHECK,
+                    Wire.RANGES.encode(List.of(new Wire.Range("file", 0, LARGE))),
+                    _ -> false);
+            atNode.get().join();
+            client.check("file", LARGE).join();
+            assertThatThrownBy(client.check("file", LARGE - 1)::join)
+                    .hasCauseInstanceOf(IllegalArgumentException.class);
+            assertThatThrownBy(client.check("other", LARGE)::join).hasCauseInstanceOf(MissingObjectException.class);
+
+            flipMiddle("file");
+            assertThatThrownBy(client.check("file", LARGE)::join).matches(Damage::isLoss);
+            assertFails(atNode.get(), ErrorCode.UNAVAILABLE);
+            flipMiddle("file");
+            client.check("file", LARGE).join();
+        } finally {
+            PeerNetwork.close(loops);
+        }
     }
 
     @Test
