@@ -75,13 +75,13 @@ public final class HeadStart implements AutoCloseable {
     public void carryOn(boolean isComparing, long rows) {
         if (node.nowMillis() >= nextPracticeMillis) {
             Table table = node.table(upload.table());
-            practise(table, rows);
+            practise(table, rows, isComparing);
             if (!isComparing) {
                 readAheadOnce(table);
             }
         }
         if (rows >= nextPracticeRows && practised.isDone()) {
-            practise(node.table(upload.table()), rows);
+            practise(node.table(upload.table()), rows, isComparing);
         }
         boolean isLarge = rows >= node.sizes().keyedBytes() / KEYED_BYTES_PER_ROW;
         if (!mayBegin || !(isComparing || isLarge)) {
@@ -98,7 +98,7 @@ public final class HeadStart implements AutoCloseable {
             rehearse(table, writer());
             return;
         }
-        practise(table, rows);
+        practise(table, rows, isComparing);
         if (!isComparing) {
             practiseMerges(table);
         }
@@ -135,7 +135,7 @@ public final class HeadStart implements AutoCloseable {
     }
 
     /** Nothing uses its result. A round takes several times as long while its code is cold, here and on the copies. */
-    private void practise(Table table, long rows) {
+    private void practise(Table table, long rows, boolean isComparing) {
         // The optimizing compiler wants more calls than one round of few edits makes.
         nextPracticeRows = hasManyEdits(table) ? Long.MAX_VALUE : 2 * rows;
         nextPracticeMillis = 2 * node.nowMillis() - beganMillis + PRACTICE_PAUSE_MILLIS;
@@ -145,7 +145,7 @@ public final class HeadStart implements AutoCloseable {
         }
         ObjectWriter objects = writer();
         Rebaser rebaser = new Rebaser(node, upload.table(), sameAs(table), () -> objects);
-        rehearsing = rebaser;
+        rehearsing = isComparing ? rebaser.atHolders() : rebaser;
         practised = node.scheduler()
                 .spawn(() -> Tasks.attempt("practise a rebase", () -> {
                     Rebased soFar = rebaser.practise(table, nothing(table));

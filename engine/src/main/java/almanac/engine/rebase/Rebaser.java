@@ -75,6 +75,7 @@ public final class Rebaser {
     private long holdsUntilMillis = Long.MAX_VALUE;
     private boolean isStopped;
     private boolean isPractice;
+    private boolean isAtHolders;
 
     /** The holders that have read partitions ahead. */
     private Map<Slice, String> readBy = Map.of();
@@ -150,6 +151,12 @@ public final class Rebaser {
     public Rebased practise(Table table, Rebased soFar) {
         isPractice = true;
         return round(table, soFar);
+    }
+
+    /** Its rounds go to the holders however few the edits are, as those of a large difference will. */
+    public Rebaser atHolders() {
+        isAtHolders = true;
+        return this;
     }
 
     /** A first round that leaves each of these partitions to its holder. */
@@ -358,7 +365,7 @@ public final class Rebaser {
                     : Run.bytes(replacement.fileOver(round.table()).differences());
             long fewBytes = (long) FEW_SLICES * node.sizes().sliceBytes();
             boolean isLight = objects != null && round.leastBits() == 0 && bytes + round.likelyRowBytes() <= fewBytes;
-            if ((partitionBits > 0 && !isLight) || (objects != null && bytes > fewBytes)) {
+            if (isAtHolders || (partitionBits > 0 && !isLight) || (objects != null && bytes > fewBytes)) {
                 List<String> holders = node.holders().sharding(name, shards).holders();
                 List<String> live = holders.stream()
                         .filter(holder -> node.members().isPromptAmong(holder, holders))
