@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -49,7 +50,6 @@ final class Difference {
     /** The files of the keys that are gone are made beside the others, if that takes at most this part of the spare memory. */
     private static final int GONE_SHARE = 4;
 
-    private static final int GONE_AT_ONCE = 32 << 10;
     private static final int SORTED_SLICE_BYTES = 256 << 10;
     private static final byte[] NO_CELLS = new byte[0];
     private static final Value REMOVED = new Value(Layer.Kind.REMOVED, NO_CELLS);
@@ -60,6 +60,7 @@ final class Difference {
     private final Node node;
     private final NumberedFile previous;
     private final UnnumberedKeys unnumbered;
+    private final GoneKeys goneKeys;
     private final Repeats repeats;
     private final boolean hasRemovedRepeats;
     private final RoaringBitmap repeated;
@@ -97,7 +98,7 @@ final class Difference {
         this.node = node;
         this.previous = previous.rows();
         this.unnumbered = previous.unnumbered();
-
+        this.goneKeys = previous.gone();
         this.repeats = repeats;
         this.hasRemovedRepeats = repeats.removedByMerges() > 0;
         this.repeated = repeats.rows();
@@ -125,7 +126,7 @@ final class Difference {
         long goneBytes = bytesOf(previous.file(), previous.file().rows() - shared()) / 2;
         RecordSorter gone = sorterFor(node, previous.hash(), goneBytes);
         // With the replaced rows known, those that are gone can be named while the new ones are sorted.
-        CompletableFuture<Long> early = knowsReplaced ? node.scheduler().spawn(() -> findGoneWithNumbers(gone)) : null;
+        CompletableFuture<Long> early = knowsReplaced ? beside(() -> findGoneWithNumbers(gone)) : null;
         CompletableFuture<Run> earlyDeletes = null;
         Run inserts;
         try {
@@ -133,7 +134,7 @@ final class Difference {
             if (early != null
                     && unnumbered.areAllListed()
                     && Workspace.PARTITION_COPIES * goneBytes <= spareBytes / GONE_SHARE) {
-                earlyDeletes = node.scheduler().spawn(() -> {
+                earlyDeletes = beside(() -> {
                     node.await(early);
                     return deletes(gone, /* seeksUnnumbered= */ true, objects, onSaved);
                 });
@@ -161,10 +162,18 @@ final class Difference {
                 run, new FileChanges(added, changed.sum(), run.deletes().rows()), shared + added);
     }
 
+    /** For work of many short steps, each of which would otherwise queue behind all the partitions of the new rows. */
+    private <T> CompletableFuture<T> beside(Supplier<T> work) {
+        return node.scheduler().spawn(() -> node.scheduler().favouring(work));
+    }
+
     /** Does the work of {@link #write} on a slice of some new rows, and keeps nothing. It takes twice as long while its code is cold. */
     static void practise(Node node, PreviousFile.Open previous, RecordSorter rows, Slice slice) {
         RunBuffer out = new RunBuffer();
-        new Difference(node, previous, new Repeats(), Duplicates.REFUSE, null, RowSet.EMPTY, rows, 0).sift(slice, out);
+        Difference practice =
+                new Difference(node, previous, new Repeats(), Duplicates.REFUSE, null, RowSet.EMPTY, rows, 0);
+        practice.sift(slice, out);
+        practice.remove(rows, slice.split(rows.bits()).getFirst(), out);
         node.compute(() -> out.take(slice.bits()));
     }
 
@@ -174,12 +183,11 @@ final class Difference {
             Slice slice = new Slice(bits, index);
             add(unnumbered.lackingAmong(fresh.around(slice), slice), gone);
         });
-        return runOf(
-                gone,
-                objects,
-                onSaved,
-                (slice, out) -> compute(() -> gone.visit(
-                        slice, (_, _) -> NO_CELLS, (hash, at) -> out.add(new Key(hash, at.key()), REMOVED))));
+        return runOf(gone, objects, onSaved, (slice, out) -> remove(gone, slice, out));
+    }
+
+    private void remove(RecordSorter gone, Slice slice, RunBuffer out) {
+        compute(() -> gone.visit(slice, (_, _) -> NO_CELLS, (hash, at) -> out.add(new Key(hash, at.key()), REMOVED)));
     }
 
     /** How many keys both files are known to have so far. */
@@ -310,45 +318,10 @@ final class Difference {
     }
 
     private void goneFromRowFile(int number, Consumer<List<Key>> gone) {
-        long first = previous.file().rowSet().firstRow(number);
-        long end = previous.file().rowSet().firstRow(number + 1);
-        int[] all = node.compute(() -> {
-            RoaringBitmap others = RoaringBitmap.bitmapOfRange(first, end);
-            others.andNot(repeated.selectRange(first, end));
-            others.andNot(kept.selectRange(first, end));
-            return others.toArray();
-        });
-        for (int from = 0; from < all.length; from += GONE_AT_ONCE) {
-            gone.accept(standing(
-                    number,
-                    Arrays.stream(all, from, Math.min(all.length, from + GONE_AT_ONCE))
-                            .mapToLong(Integer::toUnsignedLong)
-                            .toArray()));
+        int[] lacking = node.compute(() -> goneKeys.lackingIn(number, repeated, kept));
+        for (int from = 0; from < lacking.length; from += GoneKeys.AT_ONCE) {
+            gone.accept(goneKeys.standing(number, lacking, from));
         }
-    }
-
-    /** The keys of those rows of one row file that stand in the previous file. */
-    private List<Key> standing(int rowFile, long[] numbers) {
-        List<Key> keys = previous.keysOf(rowFile, numbers);
-        List<Key> standing = new ArrayList<>();
-        List<Integer> doubtful = new ArrayList<>();
-        compute(() -> {
-            // Only a key that a difference has may have been removed before, or stand in another row.
-            Value[] differences = previous.differencesOf(keys);
-            for (int index = 0; index < differences.length; index++) {
-                if (differences[index] == null) {
-                    standing.add(keys.get(index));
-                } else if (!differences[index].kind().deletes()) {
-                    doubtful.add(index);
-                }
-            }
-        });
-        previous.lookUp(doubtful.stream().map(keys::get).toList(), (position, _, number) -> {
-            if (number == numbers[doubtful.get(position)]) {
-                standing.add(keys.get(doubtful.get(position)));
-            }
-        });
-        return standing;
     }
 
     private void inParallel(int count, IntConsumer work) {

@@ -10,12 +10,14 @@ import almanac.format.keyed.FileRef;
 import almanac.format.keyed.RecordSorter;
 import almanac.format.keyed.Slice;
 import almanac.format.rows.PackedFrame;
+import almanac.format.rows.RowSet;
 import almanac.format.snapshot.Table;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * What the comparison of a file in one request has found. No other builder can take such an upload over, so its {@link Repeats} are
@@ -26,6 +28,9 @@ public final class HeldDifference implements AutoCloseable {
     private static final int PRACTICE_SHARE = 8;
 
     private static final int PRACTICE_BITS = 2;
+
+    /** The rows that are gone are named whenever the file has passed this part of the previous one. */
+    private static final int NAMING_SHARE = 32;
 
     private final Node node;
     private final PreviousFile previous;
@@ -40,6 +45,8 @@ public final class HeldDifference implements AutoCloseable {
     private long sorterBytes;
     private long rowSetId;
     private int practices;
+    private int namedFiles;
+    private CompletableFuture<Boolean> naming = CompletableFuture.completedFuture(true);
 
     /** @param mostBytes of new rows' records that it sorts */
     HeldDifference(Node node, PreviousFile previous, Outbox outbox, KeyHash hash, long mostBytes) {
@@ -94,6 +101,28 @@ public final class HeldDifference implements AutoCloseable {
                             "practise a difference",
                             () -> Tasks.attempt("practise a difference", () -> practise(target, slice)));
         }
+    }
+
+    /** Follows each chunk into the {@link #repeats}. It gives up once the file proves to be in another order, or a call fails. */
+    public void nameGone(Matched chunk) {
+        PreviousFile.Open open = previous.openSoFar();
+        RoaringBitmap latest = chunk.repeated();
+        if (open == null || sorter == null || latest == null || latest.isEmpty() || !naming.getNow(false)) {
+            return;
+        }
+        RowSet set = open.file().rowSet();
+        int from = namedFiles;
+        int to = from + Math.ceilDiv(set.files().size(), NAMING_SHARE);
+        if (set.firstRow(to) > Integer.toUnsignedLong(latest.first())) {
+            return;
+        }
+        namedFiles = to;
+        repeats.finish(node.scheduler());
+        RoaringBitmap repeated = repeats.rows().selectRange(set.firstRow(from), set.firstRow(to));
+        RoaringBitmap replaced = repeats.replacedSoFar().selectRange(set.firstRow(from), set.firstRow(to));
+        naming = node.scheduler()
+                .spawn(() -> previous.nameGoneAhead(open, from, to, repeated, replaced))
+                .exceptionally(_ -> false);
     }
 
     private void practise(RecordSorter rows, Slice slice) {

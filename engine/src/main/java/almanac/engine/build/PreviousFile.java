@@ -14,12 +14,14 @@ import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Holds the keyed files of a table's last file open on this builder for one upload, from its first use until it is closed. Tasks only. */
 public final class PreviousFile implements AutoCloseable {
     /** @param rows as they were laid out when it was opened. Its differences may have been merged since */
-    record Open(NumberedFile rows, UnnumberedKeys unnumbered, long baseVersion) {
+    record Open(NumberedFile rows, UnnumberedKeys unnumbered, GoneKeys gone, long baseVersion) {
         FileLayer file() {
             return rows.file();
         }
@@ -31,7 +33,7 @@ public final class PreviousFile implements AutoCloseable {
 
     private static final String SHARE = "(added keys)";
 
-    /** One file's {@link UnnumberedKeys} take at most this part of the budget. */
+    /** One file's {@link UnnumberedKeys} and {@link GoneKeys} take at most this part of the budget. */
     private static final int BUDGET_PARTS = 16;
 
     private final Damage damage;
@@ -42,6 +44,7 @@ public final class PreviousFile implements AutoCloseable {
     private final Damage.Check sinceStart;
     private @Nullable Open open;
     private @Nullable Charge listing;
+    private long mostListedBytes;
     private boolean isClosed;
     private CompletableFuture<Boolean> ahead = CompletableFuture.completedFuture(false);
 
@@ -107,13 +110,32 @@ public final class PreviousFile implements AutoCloseable {
                     UnnumberedKeys keys = openNow(table).unnumbered();
                     Charge charge = budget.open(SHARE);
                     listing = charge;
+                    mostListedBytes = budget.bytes() / BUDGET_PARTS;
                     node.scheduler()
                             .start(
                                     "list added keys",
                                     () -> Tasks.attempt(
-                                            "list added keys",
-                                            () -> keys.listAhead(charge, budget.bytes() / BUDGET_PARTS)));
+                                            "list added keys", () -> keys.listAhead(charge, mostListedBytes)));
                 }));
+    }
+
+    /** As {@link GoneKeys#nameAhead}, for rows between two row files. The bitmaps are the caller's own. */
+    boolean nameGoneAhead(Open opened, int from, int to, RoaringBitmap repeated, RoaringBitmap replaced) {
+        Charge charge = listing;
+        return charge != null
+                && IntStream.range(from, to)
+                        .allMatch(file -> opened.gone()
+                                .nameAhead(
+                                        file,
+                                        node.compute(() -> opened.gone().lackingIn(file, repeated, replaced)),
+                                        charge,
+                                        mostListedBytes));
+    }
+
+    /** Null unless {@link #openAhead} has succeeded by now. */
+    @Nullable
+    Open openSoFar() {
+        return open;
     }
 
     /** Null unless {@link #openAhead} succeeds. */
@@ -152,7 +174,10 @@ public final class PreviousFile implements AutoCloseable {
                 opened.close();
             } else {
                 open = new Open(
-                        opened, new UnnumberedKeys(node, opened), table.base().version());
+                        opened,
+                        new UnnumberedKeys(node, opened),
+                        new GoneKeys(opened),
+                        table.base().version());
             }
         }
         if (open == null) {

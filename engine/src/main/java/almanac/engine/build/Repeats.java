@@ -89,7 +89,7 @@ public final class Repeats {
         isAllCompared &= repeated != null || chunk.fresh().rows() == 0;
     }
 
-    /** Follows the last {@link #add}. */
+    /** Only after this do the bitmaps have all that was added. */
     public void finish(Scheduler scheduler) {
         moreRows.finish(scheduler);
         moreReplaced.finish(scheduler);
@@ -161,6 +161,10 @@ public final class Repeats {
     @Nullable
     RoaringBitmap replaced() {
         return isAllCompared && !RoaringBitmap.intersects(rows, replaced) ? replaced : null;
+    }
+
+    RoaringBitmap replacedSoFar() {
+        return replaced;
     }
 
     public boolean isEmpty() {

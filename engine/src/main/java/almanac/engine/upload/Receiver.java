@@ -109,6 +109,7 @@ final class Receiver {
                 files.holdBack(likeness.isComparing() ? heldBytes : node.sizes().keyedBytes());
                 if (held != null) {
                     held.sort(matched);
+                    held.nameGone(matched);
                 }
                 files.add(matched.fresh());
             });

@@ -4,6 +4,7 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Pointer;
@@ -23,6 +24,7 @@ import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -388,6 +390,33 @@ class DifferencesTest {
 
             assertThat(commit(scene, id, 1).changes()).isEqualTo(new FileChanges(0, 1, 1));
             assertThat(late).noneMatch(Scene.starting("Find-rows"));
+            assertThat(scene.rows()).containsExactlyInAnyOrderElementsOf(rows);
+        });
+    }
+
+    @Test
+    void rowsThatSeemedGoneWhileTheFileArrivedStayIfTheyComeAtItsEnd() {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, ROWS);
+            rows.removeIf(row -> row.matches("k(300|500|700|701),.*"));
+            rows.addAll(List.of("k300," + VALUE, "k700,changed"));
+            Ask ask = scene.upload(
+                    TABLE, "", Stream.concat(Stream.of("id,a"), rows.stream()).toArray(String[]::new));
+            Iterator<String> lines =
+                    Stream.concat(Stream.of("id,a"), rows.stream()).iterator();
+            List<Network.Message> sent = new ArrayList<>();
+            List<Network.Message> beforeLastByte = new ArrayList<>();
+            scene.network.watch(sent::add);
+            Body body = () -> {
+                beforeLastByte.addAll(sent.subList(beforeLastByte.size(), sent.size()));
+                return scene.outside
+                        .timer(1)
+                        .thenApply(_ -> (lines.hasNext() ? lines.next() + "\n" : "").getBytes(UTF_8));
+            };
+
+            assertThat(scene.call(engine -> Scene.replace(engine, ask, body)).changes())
+                    .isEqualTo(new FileChanges(0, 1, 2));
+            assertThat(beforeLastByte).filteredOn(Scene.starting("Name-rows")).hasSize(3);
             assertThat(scene.rows()).containsExactlyInAnyOrderElementsOf(rows);
         });
     }

@@ -96,17 +96,22 @@ public final class RecordSorter {
         return count;
     }
 
-    private void visit(Encoder records, Choice choice, Visitor visitor) {
-        int count = count(records);
-        // Each is as many bits of the hash as fit, in signed order, above where its record starts.
-        int startBits = Integer.SIZE - Integer.numberOfLeadingZeros(records.size());
-        long startMask = (1L << startBits) - 1;
-        long[] order = new long[count];
+    /** Each is as many bits of a record's hash as fit, in signed order, above where the record starts. */
+    private long[] orderOf(Encoder records, long startMask) {
+        long[] order = new long[count(records)];
         Records all = Records.of(records);
         for (int row = 0; all.next(); row++) {
             order[row] = (all.hash(hash) << bits ^ Long.MIN_VALUE) & ~startMask | all.start();
         }
         Arrays.sort(order);
+        return order;
+    }
+
+    private void visit(Encoder records, Choice choice, Visitor visitor) {
+        int startBits = Integer.SIZE - Integer.numberOfLeadingZeros(records.size());
+        long startMask = (1L << startBits) - 1;
+        long[] order = orderOf(records, startMask);
+        int count = order.length;
         for (int from = 0, to = 0; from < count; from = to) {
             while (to < count && (order[to] ^ order[from]) >>> startBits == 0) {
                 to++;
