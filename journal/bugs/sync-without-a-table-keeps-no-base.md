@@ -1,7 +1,7 @@
 # A sync whose first pass found no table keeps no base
 
 Names: sync-without-a-table-keeps-no-base
-State: open if no pass runs for a day after the table was made
+State: open if the cluster forgets the reading, after a day, before a pass sees the new table
 
 ## Who found it
 
@@ -21,11 +21,13 @@ A sync sends a change of the note that is always refused, under an idempotency k
 
 At first only a sync that merges asked, since merges stand against a replace. But a replace still erased a colleague's file, and any write that its options overwrite. Now every sync asks.
 
-One case is open. The cluster forgets that answer after a day, so it is lost if no pass reads the file for that long after the table was made. Only a record that outlasts a day without a table could keep it, and the sync has no state of its own.
+A tester then found [two more ways](try-regress-1.md): a drop, and a token that may not make the table.
+
+One case is open. The cluster forgets that answer a day after the first question, and the next pass asks anew. So it is lost if the table is made after the last pass of such a day, and before the next pass. Only a record that outlasts a day without a table could keep it, and the sync has no state of its own.
 
 ## Cost
 
-Until its first commit, a sync makes one more write for each file that it reads. If a pass fails and an upload then makes the table, the file is refused even where it would have erased nothing. If its table is dropped and comes back by an upload or a restore within a day of the first load, the same bytes are refused.
+A sync makes two more writes in each pass that finds new bytes. If a pass fails and an upload then makes the table, the file is refused even where it would have erased nothing. If its table is dropped and comes back by an upload or a restore within a day of the first load, the same bytes are refused.
 
 ## Test
 

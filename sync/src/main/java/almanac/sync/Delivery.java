@@ -43,6 +43,9 @@ final class Delivery {
     /** The same for an earlier pass that saw these very bytes, if there was one. */
     private @Nullable Long firstSeenAt;
 
+    /** The token may not make the table. That fails the pass only once its bytes are on record, since another's upload will make it. */
+    private @Nullable RefusedException refusedBase;
+
     Delivery(Table table, Source source, Labels labels, Note note) {
         this.table = table;
         this.merges = source.merges();
@@ -56,15 +59,25 @@ final class Delivery {
 
     /** Edits and merges from now on count as newer than the files, however long those take to watch and to read. */
     void fixBase() {
-        begun = merges ? table.beginMerge(begun) : table.beginReplace(begun);
+        try {
+            begun = merges ? table.beginMerge(begun) : table.beginReplace(begun);
+        } catch (RefusedException refused) {
+            if (note.hasTable()) {
+                throw refused;
+            }
+            refusedBase = refused;
+        }
         seenAt = note.presentVersion();
     }
 
     /** Takes over the base of any earlier pass that read these bytes, and leaves it to the next in case this one fails. */
     void bindBase(Stamp stamp) {
         FirstReading first = new FirstReading(table, stamp);
-        // The question comes first, since to ask it while there is no table is what leaves the answer.
-        boolean precedesTable = note.knowsNothingOf(stamp) && first.foundNoTable() && note.hasTable();
+        // The question comes first, since to ask it is what leaves the answer for a later table.
+        boolean precedesTable = first.precedes(note.life()) && note.hasTable() && note.knowsNothingOf(stamp);
+        if (refusedBase != null) {
+            throw refusedBase;
+        }
         firstSeenAt = note.keepBase(stamp, precedesTable ? first.base() : seenAt, !precedesTable);
     }
 

@@ -7,23 +7,24 @@ import almanac.client.Table;
 import almanac.client.WriteOptions;
 
 /**
- * Tells whether a file was first read before its table was made. No {@link Note} can say so, but the cluster keeps a refusal under its
- * idempotency key for a day, even without a table.
+ * Tells whether a file was first read before its table was made: while there was none, or one that has been dropped since. No {@link Note}
+ * can say so, but the cluster keeps a refused request under its idempotency key for a day, even without a table.
  */
 record FirstReading(Table table, Stamp stamp) {
-    /** No sync writes this, so a change from it is always refused. */
+    /** No sync's note starts with this, so a change from it is always refused. */
     private static final String NO_NOTE = "?";
 
     private static final int MOST_COMMITS = 1000;
 
-    /** Every pass that asks about these bytes gets the answer that the first one got. */
-    boolean foundNoTable() {
+    /** The request names the table's life, so the key tells whether the first pass that asked about these bytes saw another. */
+    boolean precedes(String life) {
         try {
-            table.noteSync(NO_NOTE, NO_NOTE, WriteOptions.DEFAULT.idempotencyKey("sync-" + Digests.of(stamp.digest())));
+            table.noteSync(
+                    NO_NOTE + life, NO_NOTE, WriteOptions.DEFAULT.idempotencyKey("sync-" + Digests.of(stamp.digest())));
             return false;
         } catch (RefusedException refused) {
             return switch (refused.code()) {
-                case "table_not_found" -> true;
+                case "table_not_found", "idempotency_key_reused" -> true;
                 case "source_changed" -> false;
                 default -> throw refused;
             };

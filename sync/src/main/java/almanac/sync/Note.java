@@ -73,6 +73,8 @@ final class Note {
     /** Without a table, nothing can be kept. */
     private final boolean hasTable;
 
+    private final String life;
+
     /** Those that this pass has found or noted. Any other is of a pass that may have seen the source later. */
     private final Set<Base> own = new HashSet<>();
 
@@ -88,6 +90,7 @@ final class Note {
         this.address = address;
         TableInfo info = infoOf(table);
         hasTable = info != null;
+        life = info == null ? "" : Long.toString(info.json().path("columns_tag").asLong(info.version()));
         text = info == null ? "" : info.syncNote();
         content = Content.parse(text, address);
         own.addAll(content.bases);
@@ -95,6 +98,11 @@ final class Note {
 
     boolean hasTable() {
         return hasTable;
+    }
+
+    /** Differs once the table has been dropped or made. So it does with new columns or a restore, and below level 7 with any version. */
+    String life() {
+        return life;
     }
 
     /** The {@code if_source} that holds until a sync commits. */

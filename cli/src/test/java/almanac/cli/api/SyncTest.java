@@ -312,6 +312,63 @@ class SyncTest extends ApiContract {
         assertHolds(C);
     }
 
+    @ParameterizedTest
+    @CsvSource({"replace,true,false", "replace,false,false", "merge,true,true", "merge,false,false"})
+    void fileThatWasReadBeforeADropOverwritesNothingInTheNextTable(
+            String mode, boolean wasSynced, boolean isMadeEmpty) {
+        String options = ",'options':{'mode':'%s'}".formatted(mode);
+        if (wasSynced) {
+            loadAThenPublish(B);
+        } else {
+            replace("", A).ok();
+            publish(B);
+        }
+        failAfter(options, () -> {});
+        almanac.table(tenantName, "prices").drop();
+        if (isMadeEmpty) {
+            almanac.table(tenantName, "prices").create("sku", List.of("sku", "price"));
+            mergeRow("a,9");
+        } else {
+            replace("", C).ok();
+        }
+
+        assertThat(sync(url(), options).once()).isEqualTo(isMadeEmpty);
+        assertThat(rows()).isEqualTo(isMadeEmpty ? List.of("a,9", "b,2") : List.of("a,3", "b,3"));
+        publish("sku,price\na,4\nb,4\n");
+        assertThat(sync(url(), options).once()).isTrue();
+        assertThat(rows()).containsExactly("a,4", "b,4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void loadedFileFillsItsTableAgainAfterADrop(boolean isMadeEmpty) {
+        loadAThenPublish(A);
+        almanac.table(tenantName, "prices").drop();
+        if (isMadeEmpty) {
+            almanac.table(tenantName, "prices").create("sku", List.of("sku", "price"));
+        }
+        assertNextPassLeaves("a,1", "b,1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void syncThatMayNotMakeItsTableKeepsTheWritesOfWhoeverDoes(boolean isMadeEmpty) {
+        almanac.close();
+        almanac = Almanac.connect(http.node().toString(), token("edit"));
+        publish(B);
+        assertThat(pass(url())).isEqualTo(Result.FAILED);
+        if (isMadeEmpty) {
+            http.put(table, "{'columns':['sku','price'],'key':'sku'}").ok();
+        } else {
+            replace("", C).ok();
+        }
+
+        assertThat(pass(url())).isEqualTo(isMadeEmpty ? Result.UPLOADED : Result.FAILED);
+        assertHolds(isMadeEmpty ? B : C);
+        publish(A);
+        assertNextPassLeaves("a,1", "b,1");
+    }
+
     @Test
     void mergingSyncMakesItsTableAfterAPassThatFailed() {
         publish(B);
