@@ -45,6 +45,14 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
      */
     private static final List<String> LESS_INLINING = List.of("-XX:FreqInlineSize=50", "-XX:InlineSmallCode=700");
 
+    private static final int FEW_CORES = 4;
+
+    /**
+     * As many as Java starts on so few cores, for a node whose share of a larger machine is no more. Linux divides a session's time among
+     * its threads, so after a start ten compilers would leave little to the two threads that load the copies. See journal/power-cut.md.
+     */
+    private static final String FEW_COMPILERS = "-XX:CICompilerCount=3";
+
     public static NodeLaunch onThisMachine() {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         return new NodeLaunch(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, System.getenv());
@@ -72,6 +80,9 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         }
         if (!node.has(Role.SERVE) && !node.has(Role.BUILD) && cores < 2 * neighbours(cluster, node)) {
             options.addAll(LESS_INLINING);
+        }
+        if (!node.has(Role.BUILD) && cores > FEW_CORES && cores <= FEW_CORES * neighbours(cluster, node)) {
+            options.add(FEW_COMPILERS);
         }
         long heapMegabytes = heapMegabytes(node, neighbours(cluster, node));
         options.add("-Xmx" + heapMegabytes + "m");

@@ -49,6 +49,15 @@ class NodeLaunchTest {
     }
 
     @Test
+    void compilersGoByANodesShareOfTheMachine() {
+        String few = "-XX:CICompilerCount=3";
+        NodeLaunch shared = new NodeLaunch(16, 64 << 10, Map.of());
+        assertThat(command(shared, "serve-1")).contains(few);
+        assertThat(command(shared, "build-1")).doesNotContain(few);
+        assertThat(command(new NodeLaunch(256, 64 << 10, Map.of()), "serve-1")).doesNotContain(few);
+    }
+
+    @Test
     void escapeAnalysisIsOffWhereItCanCrashANode() {
         assertThat(Stream.of("25", "25.0.3", "25.0.4", "26.0.1", "26.0.2", "27")
                         .filter(java -> NodeLaunch.mayCrashInEscapeAnalysis(Runtime.Version.parse(java))))
