@@ -12,7 +12,7 @@ rank=$(with "${role%,*}" | grep -nxF "$SELF" | cut -d: -f1)
 almanac=$build/bin/almanac config=$WORK/cluster.json
 traffic=$((start + SET_UP))
 first=$((traffic + WARM_UP + 10))
-end=$((first + REPLACES * PERIOD))
+end=$((first + REPLACES * PERIOD + ${AFTER:-0}))
 export TRACE_DIR=$LOGS
 [[ ! $role =~ ${TRACE_ALL_OF:-none} ]] || export TRACE_ALL=1
 
@@ -90,13 +90,15 @@ upload() {
   note uploaded "$1" $?
 }
 
-rm -rf "$WORK"
-mkdir -p "$WORK" "$LOGS"
-cp -r "$CLUSTER"/. "$WORK"
+if [[ $case != again ]]; then
+  rm -rf "$WORK"
+  mkdir -p "$WORK" "$LOGS"
+  cp -r "$CLUSTER"/. "$WORK"
+fi
 python3 "$here/sample.py" "$LOGS" "$SELF" $((PORT + 99)) $([[ $role != observe ]] || cut -d' ' -f1 "$LAYOUT" | sort -u) &
 sampler=$!
 trap 'kill -KILL $sampler $(<"$LOGS/pid") 2>/dev/null' EXIT
-echo "$role $rank $(nproc) $first $PERIOD $REPLACES $SELF" >"$LOGS/about"
+[[ $case == again ]] || echo "$role $rank $(nproc) $first $PERIOD $REPLACES $SELF" >"$LOGS/about"
 at "$start"
 
 case $role:$case in
@@ -121,6 +123,13 @@ case $role:$case in
     await_cluster
     bench midnight --cli --large "${LARGE:-2}" --rows "$ROWS" --rate 34 --tables 500 --tenants 150 --edits 60 --hot-edits 60 --keys 10k --probes 20 --csv-dir "$FILES" ;;
   observe:*) wait $sampler ;;
+  *:again)
+    url=$(field url "$SELF")
+    note launched
+    start_node
+    until ask "$url/health" >/dev/null; do sleep 0.2; done
+    note ready
+    wait $sampler ;;
   *)
     [[ $role != pointer* ]] || "$almanac" cluster format --cluster "$config" --id "$(field id "$SELF")" >/dev/null
     start_node
