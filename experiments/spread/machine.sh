@@ -94,6 +94,7 @@ if [[ $case != again ]]; then
   rm -rf "$WORK"
   mkdir -p "$WORK" "$LOGS"
   cp -r "$CLUSTER"/. "$WORK"
+  sync -f "$WORK"
 fi
 python3 "$here/sample.py" "$LOGS" "$SELF" $((PORT + 99)) $([[ $role != observe ]] || cut -d' ' -f1 "$LAYOUT" | sort -u) &
 sampler=$!
