@@ -30,3 +30,5 @@ No row is lost. Putting the host as `x/32` avoids the clash.
 ## Cost
 
 A report whose first name needs quotes, whose other names don't all have them, and whose label `"Total"` is quoted is stored with that row. An export looks just the same.
+
+A later tester, which is a model, showed that an export with the key `Total, net` was refused if all its names need quotes (try-page-2). A quoted label had been cut at the separator. It is now read whole, and `CsvLayoutsTest` has the case.

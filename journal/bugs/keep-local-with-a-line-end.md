@@ -21,4 +21,6 @@ A model made `keepLocal` refuse a name with a control character, as it does one 
 
 ## Test
 
-`LocalTablesTest.tenantWithALinesEndInItsNameIsRefused`, which was expected to fail.
+`LocalTablesTest.tenantsNameThatNoCommandCouldCarryIsRefused`, which was expected to fail.
+
+A tester, which is a model, then showed that a name of over 1 KiB hung too, and ended the connection of all local tables (try-page-3). Names over 128 characters are now refused, and the same test has that case.

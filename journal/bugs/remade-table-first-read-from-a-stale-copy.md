@@ -43,3 +43,9 @@ The cure is the versions of a tenant's dropped tables in its list, which changes
 
 A field in `Whereabouts` from level 7, and 8 bytes for each absent name that a node remembers. In `BATCH`, a dropped table's answer is a line of text in place of one byte. A client keeps a record for each dropped table that it asks for.
 A reader in a tenant that was made again can tell that the former one had a table of some name.
+
+## After its testing
+
+A tester, which is a model, showed that `dropped_at` let lost rows through (try-page-1). A forced start had lost a table's making, so a current node gave 0, and a copy that was cut off then gave version 1 to the same client.
+Nodes now leave `dropped_at` out while the table's version is below the jump of the last recovery or forced start. The client then refuses stale rows, as at level 6. So the first bug is also open in such a cluster, for names that have had no version since.
+A refused upload no longer has the field either. `AbsentTablesTest.answerHasNoVersionThatLostOnesMayHaveFollowed` shows the fix.

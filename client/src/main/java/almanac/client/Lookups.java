@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Futures complete on a network thread, unless a local table answers at once. Don't block in their callbacks.
  */
 public final class Lookups implements AutoCloseable {
+    /** No tenant has a longer name, and a much longer one would end the connection that all local tables share. */
+    private static final int MOST_NAME_CHARS = 128;
+
     /** While an error lasts, what it has broken is replaced only once in so many ticks. */
     private static final long TICKS_BETWEEN_RENEWALS = 1000 / Deadlines.TICK_MILLIS;
 
@@ -122,7 +125,10 @@ public final class Lookups implements AutoCloseable {
      * outage takes a folder that has them. It fails if the token may not read the tenant.
      */
     public CompletableFuture<Void> keepLocal(String tenant) {
-        if (tenant.isEmpty() || tenant.chars().anyMatch(c -> c == '/' || c <= ' ') || !ExactText.isWhole(tenant)) {
+        if (tenant.isEmpty()
+                || tenant.length() > MOST_NAME_CHARS
+                || tenant.chars().anyMatch(c -> c == '/' || c <= ' ')
+                || !ExactText.isWhole(tenant)) {
             throw new IllegalArgumentException("'" + tenant + "' is not a tenant's name.");
         }
         return local == null ? CompletableFuture.completedFuture(null) : local.keeper.keep(tenant);

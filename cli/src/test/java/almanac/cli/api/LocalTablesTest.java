@@ -261,11 +261,13 @@ class LocalTablesTest extends ApiContract {
     }
 
     @Test
-    void tenantWithALinesEndInItsNameIsRefused() {
+    void tenantsNameThatNoCommandCouldCarryIsRefused() {
         Lookups lookups = client(admin.token()).openLookups(LOCAL);
 
-        assertThatThrownBy(() -> lookups.keepLocal(tenantName + "\r").get(3, TimeUnit.SECONDS))
-                .isInstanceOf(IllegalArgumentException.class);
+        for (String name : List.of(tenantName + "\r", "a".repeat(5000))) {
+            assertThatThrownBy(() -> lookups.keepLocal(name).get(3, TimeUnit.SECONDS))
+                    .isInstanceOf(IllegalArgumentException.class);
+        }
     }
 
     @Test

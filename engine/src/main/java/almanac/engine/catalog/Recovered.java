@@ -57,6 +57,12 @@ public record Recovered(long version) {
                 LostVersions.FAMILY.encoder().apply(lost));
     }
 
+    /** Whether a higher version than this one may be a lost one, which a copy that is cut off can still have. */
+    public static boolean mayHaveLostAfter(Catalog catalog, long version) {
+        Recovered recovered = catalog.get(FAMILY, "");
+        return recovered != null && version < recovered.version;
+    }
+
     /** A name that never was a table has only outcomes, and makes its jump with its first commit. */
     public boolean isDueFor(Table table) {
         return table.version() > 0 && table.version() < version;

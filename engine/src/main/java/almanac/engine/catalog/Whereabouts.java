@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whether a table exists, and which serving nodes hold it if so.
  *
- * @param droppedAt as in {@link TableName#notFound(long)}. Null if it exists, and before level 7
+ * @param droppedAt as in {@link TableName#notFound(long)}. Null if it exists, before level 7, and if later versions may have been lost
  */
 public record Whereabouts(
         boolean exists,
@@ -23,9 +23,10 @@ public record Whereabouts(
     }
 
     static Whereabouts ofMissing(Catalog catalog, @Nullable Pointer pointer) {
-        return Level.of(catalog) < DROPS_LEVEL
+        long version = pointer == null ? 0 : pointer.version();
+        return Level.of(catalog) < DROPS_LEVEL || Recovered.mayHaveLostAfter(catalog, version)
                 ? NOWHERE
-                : new Whereabouts(false, List.of(), pointer == null ? 0 : pointer.version());
+                : new Whereabouts(false, List.of(), version);
     }
 
     static Whereabouts in(Catalog catalog, TableName table) {

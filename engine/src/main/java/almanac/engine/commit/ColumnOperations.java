@@ -29,7 +29,7 @@ record ColumnOperations(Node node, History history, Draft draft, DraftPlacement 
         return draft.onceAlone(operation.request(), () -> {
             Table table = draft.table();
             if (!table.exists()) {
-                throw draft.name().notFound(table.version());
+                throw node.notFound(draft.name(), table.version());
             }
             if (EditRights.binds(node.catalog(), operation.request().credential())) {
                 throw EditRights.lacking("change a table's columns");

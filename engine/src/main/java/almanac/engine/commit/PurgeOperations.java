@@ -78,7 +78,8 @@ public final class PurgeOperations {
                     runs,
                     purge.guards().getFirst().generation());
             return purge.isUnused()
-                    ? new Outcome.Refused(draft.name().notFound(table.version()).problem())
+                    ? new Outcome.Refused(
+                            node.notFound(draft.name(), table.version()).problem())
                     : new Outcome.Erased(runs.first(), table.version());
         });
     }

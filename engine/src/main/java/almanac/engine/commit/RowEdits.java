@@ -399,7 +399,7 @@ final class RowEdits {
     /** Throws the refusal of the first edit that fails. */
     private Entered enter(Operation.EditRows rows, int from) {
         if (!table.exists()) {
-            throw draft.name().notFound(table.version());
+            throw node.notFound(draft.name(), table.version());
         }
         ColumnsTag.check(table, rows.ifColumns());
         Entered entered = new Entered(rows.request(), isUndeletion(rows.edits()) ? List.of() : checks);

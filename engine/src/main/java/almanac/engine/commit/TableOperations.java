@@ -101,7 +101,7 @@ final class TableOperations {
 
     private Outcome drop(Request request) {
         if (!table.exists()) {
-            throw draft.name().notFound(table.version());
+            throw node.notFound(draft.name(), table.version());
         }
         node.catalog().awaitRevision(draft.generation());
         ColumnSuccession columns = ColumnSuccession.of(draft, placement, null, false);
@@ -121,7 +121,7 @@ final class TableOperations {
 
     private Outcome configure(Operation.Configure configure) {
         if (!table.exists()) {
-            throw draft.name().notFound(table.version());
+            throw node.notFound(draft.name(), table.version());
         }
         ColumnsTag.check(table, configure.ifColumns());
         Versioned<Placement> record = placement.record();
@@ -176,7 +176,7 @@ final class TableOperations {
 
     private Outcome noteSync(Operation.NoteSync noting) {
         if (!table.exists()) {
-            throw draft.name().notFound(table.version());
+            throw node.notFound(draft.name(), table.version());
         }
         if (!table.deliveries().syncNote().equals(noting.previous())) {
             throw ErrorCode.SOURCE_CHANGED.because(

@@ -112,7 +112,7 @@ public final class History {
         node.catalog().sync();
         Table table = node.table(name);
         if (table.version() == 0) {
-            throw name.notFound(table.version());
+            throw node.notFound(name, table.version());
         }
         return table;
     }
@@ -121,7 +121,7 @@ public final class History {
     public Table existing(TableName name) {
         Table table = latest(name);
         if (!table.exists()) {
-            throw name.notFound(table.version());
+            throw node.notFound(name, table.version());
         }
         return table;
     }
@@ -291,7 +291,7 @@ public final class History {
                 Table table = node.snapshots().withBase(node.snapshots().snapshot(stored));
                 locateRows(name, version);
                 if (!table.exists()) {
-                    throw name.notFound(table.version());
+                    throw node.notFound(name, table.version());
                 }
                 Table current = node.table(name);
                 // The table has named a kept version's runs all along, and the runs that they went into may be gone.
@@ -399,7 +399,7 @@ public final class History {
     private FileRef locateRows(TableName name, long version) {
         Pointer pointer = node.pointer(name).value();
         if (pointer == null || pointer.version() == 0) {
-            throw name.notFound(0);
+            throw node.notFound(name, 0);
         }
         if (version < 1 || version > pointer.version()) {
             throw ErrorCode.VERSION_NOT_FOUND.because("The table's versions go from 1 to " + pointer.version() + ".");

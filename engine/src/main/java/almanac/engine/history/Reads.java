@@ -132,7 +132,7 @@ public final class Reads {
     public Page<Committed> commits(TableName name, @Nullable String cursor, int limit, Charge charge) {
         Snapshot latest = history.latest(name).snapshot();
         if (isOfFormerTenant(latest)) {
-            throw name.notFound(latest.version());
+            throw node.notFound(name, latest.version());
         }
         long from = cursor == null ? latest.version() : Page.numbers(cursor, 1)[0];
         charge.awaitInTurn(COMMIT_BYTES * Math.min(limit, latest.version()));
@@ -276,7 +276,7 @@ public final class Reads {
                 version,
                 () -> history.reading(name, version == null ? latest.version() : version, table -> {
                     if (!table.exists()) {
-                        throw name.notFound(table.version());
+                        throw node.notFound(name, table.version());
                     }
                     return read.apply(table);
                 }));

@@ -7,12 +7,14 @@ import almanac.engine.catalog.Directory;
 import almanac.engine.catalog.Holders;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.SteadyClock;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Calls;
 import almanac.engine.cluster.Member;
 import almanac.engine.cluster.Members;
 import almanac.engine.cluster.RemoteZones;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
 import almanac.engine.port.ObjectStore;
@@ -170,6 +172,11 @@ public record Node(
     public Table table(TableName table) {
         catalog.requireWhole();
         return damage().explaining(table, () -> snapshots.at(pointer(table).value()));
+    }
+
+    /** @param version one at which it has no rows, or 0 if it has never had a version */
+    public AlmanacException notFound(TableName table, long version) {
+        return Recovered.mayHaveLostAfter(catalog, version) ? table.notFound() : table.notFound(version);
     }
 
     public Damage damage() {

@@ -152,7 +152,7 @@ public final class UploadChecks {
 
     private void requireTable(Table current) {
         if (!current.exists()) {
-            throw table.notFound(current.version());
+            throw table.notFound();
         }
     }
 

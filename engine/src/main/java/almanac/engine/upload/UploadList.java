@@ -59,7 +59,7 @@ public final class UploadList {
             }
         }
         if (all.isEmpty() && !table.exists()) {
-            throw name.notFound(table.version());
+            throw node.notFound(name, table.version());
         }
         // The ended ones stay in the order of their commits, whatever the clocks did.
         List<Listed> sorted =

@@ -244,7 +244,7 @@ public final class Uploads {
             Table now = node.table(table);
             throw now.exists()
                     ? ColumnChanges.tooLateToUndo(now, result.version(), history)
-                    : table.notFound(now.version());
+                    : node.notFound(table, now.version());
         }
         if (result.mode() == RuleOptions.Mode.EDITS && FileChanges.NONE.equals(result.changes())) {
             throw ErrorCode.CONFLICT.because("That upload changed nothing, so there is nothing to undo.");

@@ -15,6 +15,7 @@ import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
+import almanac.engine.node.Node;
 import almanac.format.cells.Keys;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -133,6 +134,27 @@ class AbsentTablesTest {
                 scene.replace("", "id,a", "k,1");
                 scene.drop();
             }
+        });
+    }
+
+    /** A copy that is cut off may have rows of a making that was lost, whose version is above the drop's. */
+    @Test
+    void answerHasNoVersionThatLostOnesMayHaveFollowed() {
+        Scene.atLevel(7, scene -> {
+            Machine node = scene.cluster.machine("serve-1");
+            scene.replace("", "id,a", "k,1");
+            scene.drop();
+            ForcedJumpTest.force(scene);
+            scene.outside.sleep(1000);
+
+            TableName neverMade = new TableName(TABLE.tenant(), "never-made");
+            Problem problem = catchThrowableOfType(AlmanacException.class, () -> lookUp(scene, node, neverMade, 0))
+                    .problem();
+            assertThat(problem.details()).containsEntry("stale", false).doesNotContainKey(TableName.DROPPED_AT);
+            Node asked = scene.call(engine -> engine.node());
+            assertThat(asked.notFound(TABLE, 2).problem().details()).isEmpty();
+            assertThat(asked.notFound(TABLE, ForcedJumpTest.JUMP).problem().details())
+                    .containsEntry(TableName.DROPPED_AT, ForcedJumpTest.JUMP);
         });
     }
 

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The jump of versions after a forced start takes away no way back. */
 class ForcedJumpTest {
-    private static final long JUMP = Recovered.LEAST_JUMP + 5;
+    static final long JUMP = Recovered.LEAST_JUMP + 5;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -116,7 +116,7 @@ class ForcedJumpTest {
     }
 
     /** The auditor counts versions one by one, so it stops here. */
-    private static void force(Scene scene) {
+    static void force(Scene scene) {
         scene.auditor.stop();
         boolean isSet = scene.call(engine -> {
             Catalog catalog = engine.node().catalog();

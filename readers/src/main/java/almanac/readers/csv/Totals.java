@@ -120,11 +120,14 @@ final class Totals {
             return false;
         }
         int from = text[at] == '"' ? at + 1 : at;
+        byte stop = from > at ? (byte) '"' : separator;
         int to = from;
-        while (to < Math.min(end, from + LONGEST_LABEL) && text[to] != separator && text[to] != '"') {
+        while (to < Math.min(end, from + LONGEST_LABEL) && text[to] != stop) {
             to++;
         }
-        if (!LABEL.matcher(new Slice(text, from, to).latin1()).matches()) {
+        boolean isAtDoubledQuote = from > at && to + 1 < end && text[to + 1] == '"';
+        if (isAtDoubledQuote
+                || !LABEL.matcher(new Slice(text, from, to).latin1()).matches()) {
             return false;
         }
         TopRow row = TopRow.read(

@@ -620,6 +620,8 @@ class CsvLayoutsTest {
                 arguments(List.of("k", "v"), List.of("Total", "3")),
                 arguments(List.of("Region, state", "n"), List.of("Total", "3")),
                 arguments(List.of("Region, state", "Sales, net"), List.of("Total", "3")),
+                arguments(List.of("Region, state", "Sales, net"), List.of("Total, net", "3")),
+                arguments(List.of("Region, state", "Sales, net"), List.of("Total \"net\"", "3")),
                 arguments(List.of("name", "type"), List.of("text", "type")),
                 arguments(List.of("0"), List.of("0")),
                 arguments(List.of("0", "1"), List.of("0", "1")),
