@@ -172,6 +172,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Outages that fed themselves](outages.md)
 - [Starting sooner](start-up.md)
 - [Where the time of a blackout goes](blackout.md)
+- [What a serving node does after a power cut](power-cut.md)
 - [Upgrading one node at a time](levels.md)
 - [Quiet nodes](quiet-nodes.md)
 - [A backup that follows](following-backup.md)

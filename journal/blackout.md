@@ -1,6 +1,6 @@
 # Where the time of a blackout goes
 
-A model measured this, and wrote this file. But for the first table it had twelve cores of a machine that eight others were using, so processor times say more than wall times. It follows [start-up.md](start-up.md).
+A model measured this, and wrote this file. But for the first table it had twelve cores of a machine that eight others were using, so processor times say more than wall times. It follows [start-up.md](start-up.md), and [power-cut.md](power-cut.md) has later figures.
 The targets are ready in 5 s, within the guards 5 s later, and a minute's backlog gone within a minute. **Only the last is met.**
 
 `bench blackout` now has that backlog: a feed with 256 edits in flight, beside the load. Each node logs when it listened, had the map, and had loaded its copies.

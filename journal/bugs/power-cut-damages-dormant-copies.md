@@ -1,7 +1,7 @@
 # After a power cut a node is ready with dormant copies whose bytes are gone, and other faults at the limits
 
 Names: test-core-3, the leads at the limits of 0.4.0
-State: open
+State: open. The lost copies and the false `down` are fixed, and the other four leads are not
 
 ## Who found it
 
@@ -11,7 +11,7 @@ A model that ran 0.4.0 on seventeen machines. An independent tester, also a mode
 
 Power failed when the shelf's labels had reached the disk and its large copies had not. The node started, and the verdict was `ok`. When the store was paused 20 s later, all 20 tables got 503.
 
-The run on many machines also showed these. None has been repeated or traced.
+The run on many machines also showed these. Only the first has been traced.
 
 - A status said `down` 15 s after three stores were ready again, while edits took 17 ms.
 - `inspect` of a table of 300 million rows gave no reply in 100 s, under load.
@@ -21,12 +21,23 @@ The run on many machines also showed these. None has been repeated or traced.
 
 ## Cause
 
-`Dormancy.inherit` takes a copy by its label alone, and only a wake finds that its bytes are lost.
+`Dormancy.inherit` took a copy by its label alone, and only a wake found that its bytes were lost. The label and the bytes are in two files, and neither was synced.
+
+A machine that loses power closes no connection. No node pings a store node, so the next status sent its question over a dead connection, got a reset, and called the node down.
+A relay that resets old connections shows that. Whether it was the cause on those machines is not proven.
 
 ## Fix
 
-None was tried. The node could wake those copies once `SplitShelf` has checked them, and be unready until then.
+A model made both. The bytes are synced before their label is written. The check that follows a start now reports the labels whose bytes it didn't find, and the node loads those tables from the store at once.
+It doesn't stay unready during the check, which reads 50 MB a second. A label without bytes now takes a disk that loses synced data, or a cut that undoes the erasing of the label alone.
+
+The status asks a second time, within the same second.
 
 ## Test
 
-`DormantCopiesTest.copyOfWhichAPowerCutLeftOnlyTheLabelIsLoadedWhileTheStoreIsUp` is expected to fail, and shows test-core-3. No test shows the others.
+`DormantCopiesTest.copyOfWhichAPowerCutLeftOnlyTheLabelIsLoadedWhileTheStoreIsUp` was expected to fail, and now passes. `SplitShelfTest.startRestsOnNoByteOfALargeThing` checks the report, and no test shows the order of the sync.
+`HttpPeersTest.secondTryReachesANodeThatLostPowerSinceTheLastCall` shows that one try fails, and two don't. No test shows the other leads.
+
+## Cost
+
+One sync for each batch of up to 2 MB of dormant copies, if it has one over 4 KiB.
