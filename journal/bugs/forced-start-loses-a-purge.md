@@ -1,6 +1,6 @@
 # A forced start that loses a purge, or several replaces, damages the whole table
 
-Names: test-oper-2
+Names: test-oper-2, try-forced-2, try-forced-3
 State: fixed for the disk of a voter, and for a day for that of a third voter that had no successor. [Older disks](restored-pointer-disk-names-deleted-files.md) are open
 
 ## Who found it
@@ -32,12 +32,17 @@ Two more ways led to the same damage:
 | Wait for a former voter until it is removed | One dead node of three would fill the store, unless a person acts. That is far likelier than two lost disks on top of it |
 | Keep a copy of the map in the store, and force from the later of the two | It would cover any disk, and hold nothing up. Not built: see [the open bug](restored-pointer-disk-names-deleted-files.md) |
 
+A second tester, also a model, found two gaps in that last rule, and a third model closed them:
+
+- It went by the state `REPLACED`, which a node never gets while it is in the list of stores. So a third voter with both roles held nothing, and the tables were damaged as before. Now, once three voters have become two, every other pointer node counts, whatever its state. A guess at the time between two steps went with that.
+- It took the last change of any member for the loss of the vote, so one change a day kept erasures waiting for ever. From level 7 the record `two-voters` keeps that revision, and only a change of the voters deletes it. Keeping it in the cleaner's memory would not have outlasted a restart. Level 6 has no room for it, and errs towards keeping files until the upgrade is finished.
+
 ## Cost
 
 While a voter is away, no data file or expired history is deleted, and no erasure goes on. That lasts ten minutes where there is a spare, and a day more for one of three without. Where the voter keeps its vote, as one of five without a spare does, it lasts until the node returns or is removed.
-The builder's troubles name the node. Each window of a round takes one more barrier, and a report from each pointer node.
+Lowering `pointer_voters` to two also holds for a day. The builder's troubles name the node. Each window of a round takes one more barrier, and a report from each pointer node.
 
 ## Test
 
 In `OlderMapTest`: `tableOutlastsTheLossOfAPurgeOrOfMoreReplacesThanItsHistoryKeeps`, `everyVersionOfAVotersMapOutlastsWhateverFollowedItsLeaving`, `erasureWaitsForAnAbsentVoterAndEndsOnItsReturn` and `roundThatReadTheLostMapDeletesNothingAfterTheForce`.
-With those, `HealingTest.filesOfAVoterThatWentWithNoSuccessorStayUntilIt` fails without its check. `PointerRecoveryTest.barrierOfAllVotersWaitsForEachVoterAndForNoSpare` runs the new barrier on real members.
+With those, `HealingTest.filesOfAVoterThatWentWithNoSuccessorStayUntilIt` fails without its check. It also has a voter that stores, members and builders that change during the day, and a second absence. `PointerRecoveryTest.barrierOfAllVotersWaitsForEachVoterAndForNoSpare` runs the new barrier on real members.

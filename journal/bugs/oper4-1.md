@@ -40,6 +40,7 @@ No sequence of looks can end that: one answer must show both the object and the 
 | **Copy the mark to a stamp beside the object, and list both** | Chosen, and the only one that was run. Only the real server can make the stamp, and the stamp's tag shows the era |
 
 The stamp stays until its object is deleted. Deleting it at once would take a fourth call, and fail a second put of the same name. A release before this one takes stamps for a stranger's keys, so it works beside them, but leaves those of the objects that it deletes.
+A tester, which is a model, saw that they stayed for good. A listing now notes each stamp that lacks its object, and the next deletion takes it along: see `BrieflyEmptyBucketTest.stampThatAnEarlierReleaseLeftAloneGoesWithTheNextDeletion`.
 One stamp for all packs of a claim would spare most copies, and was not built.
 
 A node that had read the mark could also give one to the empty server as it started. It now makes a mark only if it read none.

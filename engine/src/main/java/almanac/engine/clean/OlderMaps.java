@@ -2,8 +2,11 @@ package almanac.engine.clean;
 
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Recovered;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.TwoVoters;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
@@ -12,20 +15,16 @@ import almanac.engine.task.Tasks;
 
 /**
  * A forced start goes on from whichever pointer disk is left, and needs all that its map names. That may be any voter's. It may
- * also be that of the third voter of three, which loses its vote after some minutes even if no spare can take it. Such a one counts
- * for the history's length, so that a node which never returns doesn't fill the store. Tasks only.
+ * also be that of the third voter of three, which loses its vote after some minutes even if no spare can take it. So once three
+ * voters have become two, every other pointer node counts, whatever its state and its other roles. It does so for the history's length,
+ * so that a node which never returns doesn't fill the store. Tasks only.
  */
 final class OlderMaps {
-    /** A member's vote and its state change in separate steps, less than this apart. */
-    private static final long STEP_MILLIS = 10_000;
-
     private static final String WORK = "free room and erase purged rows";
     private static final long LOOK_MILLIS = 1000;
 
     private final Node node;
     private boolean isTrouble;
-    private long membersGeneration;
-    private long membersSinceMillis;
 
     OlderMaps(Node node) {
         this.node = node;
@@ -55,26 +54,31 @@ final class OlderMaps {
             throw ErrorCode.UNAVAILABLE.because("The cluster has just been forced to start.");
         }
         Versioned<Membership> members = catalog.read(Membership.FAMILY, "");
-        if (members.value() != null
-                && members.get().voters().size() == Membership.FEWEST - 1
-                && members.generation() >= Horizon.of(catalog).history().expiredBefore()) {
-            requireNoFormerVoter(members);
+        Membership now = members.value();
+        if (now == null || now.voters().size() != Membership.FEWEST - 1 || !now.hasReplicated(Role.POINTER)) {
+            return;
         }
-    }
-
-    private void requireNoFormerVoter(Versioned<Membership> members) {
-        if (membersGeneration != members.generation()) {
-            membersGeneration = members.generation();
-            membersSinceMillis = node.nowMillis();
-        }
-        boolean mayBeBetweenSteps = node.nowMillis() - membersSinceMillis < STEP_MILLIS;
-        for (Membership.Entry member : members.get().remaining(Role.POINTER)) {
-            if (!members.get().voters().contains(member.id())
-                    && (mayBeBetweenSteps || member.state() == Membership.State.REPLACED)) {
+        boolean isRecent = aloneSince(members) >= Horizon.of(catalog).history().expiredBefore();
+        for (Membership.Entry member : now.remaining(Role.POINTER)) {
+            if (isRecent && !now.voters().contains(member.id())) {
                 throw ErrorCode.UNAVAILABLE.because(
                         "Pointer node " + member.id()
                                 + " has lost its vote, and a forced start from it would need the old files. Start, replace or remove it.");
             }
         }
+    }
+
+    /** A revision that is not before the last change of the voters. Level 6 has only that of the last change of any member. */
+    private long aloneSince(Versioned<Membership> members) {
+        Catalog catalog = node.catalog();
+        Versioned<TwoVoters> noted = catalog.read(TwoVoters.FAMILY, "");
+        if (noted.value() != null) {
+            return noted.get().revision();
+        }
+        if (Level.of(catalog) >= TwoVoters.LEVEL) {
+            catalog.swap(
+                    new Transaction().require(members.unchanged()).replace(noted, new TwoVoters(members.generation())));
+        }
+        return members.generation();
     }
 }

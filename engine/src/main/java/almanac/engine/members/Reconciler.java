@@ -7,6 +7,7 @@ import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Membership.Entry;
 import almanac.engine.catalog.Membership.State;
 import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.TwoVoters;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Call;
 import almanac.engine.core.ErrorCode;
@@ -125,6 +126,9 @@ public final class Reconciler {
                 .filter(member -> next.retired().contains(member.id()))
                 .forEach(member -> step.replace(catalog.read(Draining.FAMILY, member.id()), null)
                         .delete(Level.SPOKEN, member.id()));
+        if (!next.voters().equals(record.get().voters())) {
+            step.delete(TwoVoters.FAMILY, "");
+        }
         if (catalog.swap(step)) {
             LOG.info("The members have changed: {}", describe(record.get(), next));
         }

@@ -47,7 +47,7 @@ final class Fleet {
     private final Cluster cluster;
     private final Policy policy;
 
-    /** Each node is named by its role, and may have a zone: {@code store-1@a}. */
+    /** Each node is named by its role, and may have a zone: {@code store-1@a}. {@code pointer-1+store} has both roles. */
     Fleet(Scene scene, Policy policy, List<String> nodes) {
         this.scene = scene;
         this.cluster = scene.cluster;
@@ -89,7 +89,7 @@ final class Fleet {
                 entry(machine.member),
                 () -> new Checkup(
                         0,
-                        machine.role == Role.STORE
+                        machine.member.roles().contains(Role.STORE)
                                 ? new Checkup.Store(
                                         !full.contains(machine.id),
                                         1000,
@@ -98,7 +98,7 @@ final class Fleet {
                                         List.of(),
                                         stores.cutOff.contains(machine.id) ? List.of() : List.copyOf(stores.cutOff))
                                 : null));
-        if (machine.role == Role.STORE) {
+        if (machine.member.roles().contains(Role.STORE)) {
             stores.started(machine);
         }
         if (machine.role == Role.POINTER) {
@@ -198,9 +198,12 @@ final class Fleet {
     }
 
     private static Member member(String node) {
-        String[] idAndZone = node.split("@", 2);
+        String[] idAndZone = node.replace("+store", "").split("@", 2);
         Role role = Role.valueOf(node.substring(0, node.indexOf('-')).toUpperCase(Locale.ROOT));
-        return new Member(idAndZone[0], List.of(role), idAndZone.length == 2 ? idAndZone[1] : "");
+        return new Member(
+                idAndZone[0],
+                node.contains("+store") ? List.of(role, Role.STORE) : List.of(role),
+                idAndZone.length == 2 ? idAndZone[1] : "");
     }
 
     private static Membership.Entry entry(Member member) {

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When the reconciler acts, and when it must not. */
 class HealingTest {
@@ -46,17 +46,32 @@ class HealingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"returns", "is removed", "gets a successor", "outstays the history"})
-    void filesOfAVoterThatWentWithNoSuccessorStayUntilIt(String end) {
+    @CsvSource({
+        "returns, pointer-1 store-1",
+        "is removed, pointer-1 store-1",
+        "gets a successor, pointer-1 store-1",
+        "outstays the history, pointer-1 store-1",
+        "outstays the history, pointer-1+store store-1 store-2",
+        "outstays it while members and builders change, pointer-1 store-1",
+        "outstays it twice, pointer-1 store-1"
+    })
+    void filesOfAVoterThatWentWithNoSuccessorStayUntilIt(String end, String nodes) {
         long historyMillis = 600_000;
         Scene.play(historyMillis, Scene.TINY, 8, scene -> {
-            Fleet fleet = new Fleet(scene, STANDARD, List.of("pointer-1", "pointer-2", "pointer-3", "store-1"));
+            Fleet fleet = new Fleet(scene, STANDARD, List.of(("pointer-2 pointer-3 " + nodes).split(" ", -1)));
+            long rounds = 4 * scene.cluster.settings.cleaningMillis();
+            if (end.equals("outstays it twice")) {
+                fleet.crash("pointer-1");
+                awaitVoters(fleet, 2, 3);
+                fleet.pass(historyMillis + rounds);
+                fleet.start("pointer-1");
+                awaitVoters(fleet, 1, 2, 3);
+            }
             scene.replace("", Scene.file(100, "named"));
             List<String> files = List.copyOf(scene.cluster.objects.names("base/"));
             fleet.crash("pointer-1");
             awaitVoters(fleet, 2, 3);
             IntStream.range(0, 5).forEach(night -> scene.replace("", Scene.file(100, "later" + night)));
-            long rounds = 4 * scene.cluster.settings.cleaningMillis();
             fleet.pass(rounds);
             assertThat(scene.cluster.objects.names("base/")).containsAll(files);
 
@@ -64,6 +79,13 @@ class HealingTest {
                 case "returns" -> fleet.start("pointer-1");
                 case "is removed" -> fleet.request(new Requests.Remove("pointer-1", false, true));
                 case "gets a successor" -> fleet.add("pointer-4");
+                case "outstays it while members and builders change" -> {
+                    fleet.pass(historyMillis / 2);
+                    fleet.add("store-2");
+                    scene.cluster.machines.forEach(Machine::crash);
+                    scene.cluster.machines.forEach(Machine::start);
+                    fleet.pass(historyMillis / 2 + rounds);
+                }
                 default -> fleet.pass(historyMillis);
             }
 

@@ -17,6 +17,7 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.Restarting;
 import almanac.engine.catalog.ServingRun;
+import almanac.engine.catalog.TwoVoters;
 import almanac.engine.clean.Sweep;
 import almanac.engine.protocol.Part;
 import almanac.engine.protocol.Upload;
@@ -56,6 +57,7 @@ record Contents(ClusterConfig cluster, OperatorMap.Records map) {
             LastBackup.FAMILY,
             Draining.FAMILY,
             Membership.FAMILY,
+            TwoVoters.FAMILY,
             Level.SPOKEN,
             Restarting.FAMILY,
             SettingsInForce.FAMILY,

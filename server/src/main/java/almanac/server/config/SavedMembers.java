@@ -39,7 +39,7 @@ public record SavedMembers(Path file) {
         return null;
     }
 
-    void write(Membership members) {
+    public void write(Membership members) {
         byte[] bytes = Membership.FAMILY.encoder().apply(members);
         try {
             Disk.replace(

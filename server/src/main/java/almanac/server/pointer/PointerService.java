@@ -16,12 +16,17 @@ import almanac.server.net.PeerNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -142,7 +147,7 @@ public final class PointerService implements Reconciler.Group, AutoCloseable {
      */
     public static boolean force(ClusterConfig cluster, NodeConfig node) {
         try {
-            if (isGroupWorking(cluster)) {
+            if (isGroupWorking(cluster.beside(SavedMembers.of(cluster, node).read()))) {
                 disk(cluster, node).endForce();
                 return false;
             }
@@ -153,19 +158,36 @@ public final class PointerService implements Reconciler.Group, AutoCloseable {
         }
     }
 
+    /** Asks the pointer nodes that are known here, and all that those know, since some may have joined while this one was down. */
     private static boolean isGroupWorking(ClusterConfig cluster) {
         try (MemberCalls calls = new MemberCalls(PeerNetwork.forOperator(cluster))) {
-            List<Report> reports = cluster.with(Role.POINTER).stream()
-                    .map(member -> calls.tell(member, Wire.REPORT, MemberCalls.EMPTY, REPORT_MILLIS)
-                            .thenApply(bytes -> Stream.of(Report.read(bytes)))
-                            .exceptionally(_ -> Stream.empty()))
-                    .toList()
-                    .stream()
-                    .flatMap(CompletableFuture::join)
-                    .toList();
+            Set<NodeConfig> members = new HashSet<>();
+            List<NodeConfig> unasked = cluster.with(Role.POINTER);
+            while (members.addAll(unasked)) {
+                unasked = answers(calls, unasked, Wire.MEMBERS, Roll::read)
+                        .flatMap(roll -> roll.members().stream())
+                        .filter(member -> !members.contains(member))
+                        .distinct()
+                        .toList();
+            }
+            Map<String, Report> byId = new HashMap<>();
+            answers(calls, members, Wire.REPORT, Report::read).forEach(report -> byId.put(report.id(), report));
+            List<Report> reports = List.copyOf(byId.values());
             return reports.stream()
                     .anyMatch(report -> report.leads() && new Census(report, reports, List.of()).hasQuorum(report));
         }
+    }
+
+    /** Those that come in time. */
+    private static <T> Stream<T> answers(
+            MemberCalls calls, Collection<NodeConfig> members, String path, Function<byte[], T> reader) {
+        return members.stream()
+                .map(member -> calls.tell(member, path, MemberCalls.EMPTY, REPORT_MILLIS)
+                        .thenApply(bytes -> Stream.of(reader.apply(bytes)))
+                        .exceptionally(_ -> Stream.empty()))
+                .toList()
+                .stream()
+                .flatMap(CompletableFuture::join);
     }
 
     /** Takes in other members and seeds. The group's voters follow the map, and not these. */

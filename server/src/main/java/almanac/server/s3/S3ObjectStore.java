@@ -20,9 +20,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeoutException;
@@ -48,6 +51,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 /** A bucket as an object store. Each lane has its own threads and connections. Objects are kept as they are put. */
 public final class S3ObjectStore implements ClosableObjectStore {
     private static final int MAX_KEYS_A_REQUEST = 1000;
+    private static final int MOST_LONE_STAMPS = 10_000;
     private static final int PIECE_BYTES = 256 << 10;
     private static final int STREAM_ATTEMPTS = 3;
     private static final String DELETING = "delete from the bucket";
@@ -84,6 +88,12 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private final Connections bulk;
     private final JoinedGets promptGets = joinedGets(Lane.PROMPT);
     private final JoinedGets bulkGets = joinedGets(Lane.BULK);
+    /**
+     * Those that a listing showed without their objects, as a cleaner of 0.4.0 leaves them. They go with the next deletion.
+     * Only a put that is under way needs its stamp, and without it fails as one that is to be tried again.
+     */
+    private final Set<String> loneStamps = ConcurrentHashMap.newKeySet();
+
     private volatile boolean mayHideSegments = true;
     /** Whether the last put was forbidden, as with keys that can only read. Meanwhile reads prove nothing. */
     private volatile boolean isDenied;
@@ -223,10 +233,21 @@ public final class S3ObjectStore implements ClosableObjectStore {
             // Before and after, since the bucket may go or come back meanwhile.
             mark.requireStillThere(client, limit(Lane.BULK));
             List<Listed> listed = new ArrayList<>();
+            Set<String> seen = new HashSet<>();
             for (S3Object object : client.listObjectsV2Paginator(request).contents()) {
                 String name = object.key().substring(root.length());
                 if (ObjectRules.isName(name)) {
                     listed.add(new Listed(name, object.size()));
+                    seen.add(name);
+                } else if (name.endsWith(BucketMark.STAMP)) {
+                    // An object is listed before its stamp.
+                    String stamped = name.substring(0, name.length() - BucketMark.STAMP.length());
+                    if (stamped.compareTo(after) > 0
+                            && !seen.contains(stamped)
+                            && ObjectNames.isOurs(stamped)
+                            && loneStamps.size() < MOST_LONE_STAMPS) {
+                        loneStamps.add(name);
+                    }
                 }
                 if (listed.size() == limit) {
                     break;
@@ -242,13 +263,16 @@ public final class S3ObjectStore implements ClosableObjectStore {
         names.forEach(ObjectRules::checkName);
         CompletableFuture<Void> deleted = run(Lane.BULK, "", client -> {
             // On both sides of the mark, since a bucket that is empty for a moment confirms any deletion.
-            // Stamps first, since nothing would delete one whose object has gone.
+            // Stamps first, so that a failure leaves none alone.
             List<String> withStamps = names.stream()
                     .flatMap(name -> Stream.of(name + BucketMark.STAMP, name))
                     .toList();
             delete(client, withStamps);
             mark.requireStillThere(client, limit(Lane.BULK));
             delete(client, withStamps);
+            List<String> lone = List.copyOf(loneStamps);
+            lone.forEach(loneStamps::remove);
+            delete(client, lone);
             if (names.stream().anyMatch(ObjectNames::isNestedForm) || mayHideSegments) {
                 mayHideSegments = true;
                 deleteHiddenSegments(client);

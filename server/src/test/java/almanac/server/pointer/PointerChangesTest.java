@@ -10,6 +10,7 @@ import almanac.reference.KnownBug;
 import almanac.reference.Soon;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.SavedMembers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -321,20 +322,34 @@ class PointerChangesTest {
         }
     }
 
-    @Test
-    void memberIsForcedOnlyOnceTheOthersNoLongerWork() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"in its file", "among its saved members", "known only through a seed"})
+    void memberIsForcedOnlyOnceTheOthersNoLongerWork(String othersAre) throws IOException {
         try (PointerGroup group = PointerGroup.steady(folder, Map.of())) {
             int leader = group.leader();
             int stopped = (leader + 1) % 3;
             MemberDisk disk = new MemberDisk(group.folder(stopped).resolve("pointer"));
             group.stop(stopped);
             disk.markForced();
+            NodeConfig node = group.node(stopped);
+            List<NodeConfig> seeds = switch (othersAre) {
+                case "in its file" -> group.cluster.nodes();
+                case "among its saved members" -> List.of(node);
+                default -> List.of(node, group.node((leader + 2) % 3));
+            };
+            if (seeds.size() == 1) {
+                List<Membership.Entry> all =
+                        group.cluster.nodes().stream().map(NodeConfig::entry).toList();
+                SavedMembers.of(group.cluster, node)
+                        .write(new Membership(1, all, List.of("p0", "p1", "p2"), group.cluster.stores(), List.of()));
+            }
+            ClusterConfig file = new ClusterConfig(folder, seeds, Map.of());
 
-            await("the command sees the others work", () -> !PointerService.force(group.cluster, group.node(stopped)));
+            await("the command sees the others work", () -> !PointerService.force(file, node));
             assertThat(disk.isForced()).isFalse();
 
             group.stop((leader + 2) % 3);
-            assertThat(PointerService.force(group.cluster, group.node(stopped))).isTrue();
+            assertThat(PointerService.force(file, node)).isTrue();
             assertThat(disk.isForced()).isTrue();
         }
     }

@@ -7,6 +7,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Troubles;
+import almanac.engine.storage.ObjectNames;
 import almanac.reference.KnownBug;
 import almanac.server.identity.History;
 import almanac.server.identity.Point;
@@ -98,6 +99,23 @@ class BrieflyEmptyBucketTest {
         store.delete(List.of("pack/a")).join();
 
         assertThat(bucket).containsExactlyInAnyOrder(BucketMark.NAME, "base/a", "base/a" + BucketMark.STAMP);
+    }
+
+    @Test
+    void stampThatAnEarlierReleaseLeftAloneGoesWithTheNextDeletion() {
+        String gone = ObjectNames.pack(1, 1);
+        String kept = ObjectNames.pack(1, 2);
+        Stream.of(gone, kept)
+                .forEach(name ->
+                        store.put(name, new byte[1], ObjectStore.Lane.BULK).join());
+        bucket.remove(gone);
+        bucket.add("pack/of-a-stranger.mark");
+
+        assertThat(store.list(ObjectNames.PACKS, "", 10).join()).hasSize(1);
+        store.delete(List.of("base/a")).join();
+
+        assertThat(bucket)
+                .containsExactlyInAnyOrder(BucketMark.NAME, kept, kept + BucketMark.STAMP, "pack/of-a-stranger.mark");
     }
 
     @ParameterizedTest
