@@ -30,11 +30,29 @@ The last also unpacks in half the time: 0.5 ns for a byte of digits, against 1.1
 Side by side on one busy core, it took 2.0 ns for a byte of digits against level 1's 4.0, and 2.6 to 2.8 against 6.0 to 6.3 for host names and text. A third of that is counting.
 So it takes twice the library's time for the same work. Reading four bytes at once, without checks of bounds, gained under 5% and was dropped. A table of pairs might gain a quarter, and was not tried.
 
-Like a stored frame, it has no checksum of its own. The digest of a file or a part is of the plain bytes, so it also checks the coder. `ZstdFramesTest` has the library unpack 1,500 drawn pieces.
+Like a stored frame, it has no checksum of its own. The digest of a file or a part is of the plain bytes, so it also checks the coder. A stream has no digest. At first its pieces were coded too, and a reader, which is a model, saw that damage on the way would then go unnoticed. So streams always get the library's frames. `ZstdFramesTest` has the library unpack 1,500 drawn pieces.
 
 ## Which piece gets which
 
 **A wrong guess:** code a piece whenever others wait for a packer. A connection takes its pieces in bursts, so most pieces were only coded while half of the sender's cores idled. On a slow link that would cost a quarter more time.
 
 Now the packers seek matches while they have worked for under half of the last moments (`SpareTime`). So a slow link gets level 1 as before, and a fast one a mixture.
-Time that is spent on matches no longer counts as a sign that the packers set the pace. That also ends the trials of plain bytes that had the sender send 3.7 to 4.5 GB where 3.3 would do.
+Time that is spent on matches no longer counts as a sign that the packers set the pace.
+
+## What it gained
+
+Another model sent 300 million rows under the load, from eight cores to 40 machines, with the old and the new sender in turn. It did so on two sets of machines.
+
+| | Live, s: old | New | The sender's core-seconds: old | New | GB sent: old | New |
+|---|---|---|---|---|---|---|
+| The first set | 12.6, 11.0, 14.8 | 12.6, 13.7, 13.3 | 57, 52, 72 | 58, 65, 72 | 3.9 to 4.2 | 4.9 to 5.2 |
+| The second | 15.2 as the cluster's first, 13.0, 11.7, 11.5, 11.0, 11.8 | 11.8, 11.2, 10.0, 10.6, 10.9, 11.7 | 50 at the median | 45 | 4.06 | 4.06 |
+
+**So it gained about 0.7 s on one set, and lost as much on the other.** In one profile of each, the packers took 24 core-seconds against 33, so the coder does its part.
+
+**Another wrong guess:** that this would end the trials of plain bytes. On the first set the sender's cores stayed full, and it sent 5 GB, which is more than the code alone would give.
+Reading, sending and compiling took more than the other half of its cores, so the packers still spent time on matches that was not spare.
+
+## The question for one more borrowing
+
+Does the code pay once the sender stops trying plain bytes, or spends less of its time on matches? That takes a real link and a sender of eight cores, but no load, and only one serving node.

@@ -63,13 +63,17 @@ final class ZstdFrames {
         return frame.flip();
     }
 
-    /** Matches are sought only in spare time, since they cost more than all else that a sender does. */
-    static CompletableFuture<ByteBuffer> packed(ByteBuffer piece) {
+    /**
+     * Matches are sought only in spare time, since they cost more than all else that a sender does.
+     *
+     * @param hasDigest false for a stream. Only the library's frames have a checksum, so it always gets those
+     */
+    static CompletableFuture<ByteBuffer> packed(ByteBuffer piece, boolean hasDigest) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     long startNanos = System.nanoTime();
-                    boolean hasTime = SPARE_TIME.isLeft(startNanos);
-                    ByteBuffer frame = hasTime ? matched(piece) : coded(piece);
+                    boolean hasTime = hasDigest && SPARE_TIME.isLeft(startNanos);
+                    ByteBuffer frame = hasTime || !hasDigest ? matched(piece) : coded(piece);
                     long endNanos = System.nanoTime();
                     SPARE_TIME.worked(startNanos, endNanos);
                     BUSY_NANOS.add(hasTime ? 0 : endNanos - startNanos);
@@ -160,7 +164,8 @@ final class ZstdFrames {
             return ByteBuffer.wrap(
                     frame, 0, zstd.compressByteArray(frame, 0, frame.length, source.array(), from, length));
         } catch (LinkageError noNativeLibrary) {
-            return coded(piece);
+            // Such a client sends it as it is.
+            return stored(piece);
         }
     }
 }

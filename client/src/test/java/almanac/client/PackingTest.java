@@ -124,7 +124,7 @@ class PackingTest {
         Content plain = new MemoryContent(List.of(direct, ByteBuffer.wrap(file).position(10 << 20)));
         List<Long> positions = new ArrayList<>();
         packing = new Packing(() -> nowNanos, () -> packerNanos, true);
-        Content.Reading frames = new PackedContent(plain, packing, positions::add).open();
+        Content.Reading frames = new PackedContent(plain, true, packing, positions::add).open();
         ByteArrayOutputStream sent = new ByteArrayOutputStream();
         List<Integer> lengths = new ArrayList<>();
         packing.callBegan();

@@ -9,7 +9,10 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The library must unpack what the client's own coder packs. */
@@ -53,6 +56,18 @@ class ZstdFramesTest {
             byte[] bytes = row.repeat(4000).getBytes(UTF_8);
             assertThat(roundTrip(bytes, 0)).isLessThan(bytes.length * 2 / 3);
         }
+    }
+
+    /** So many pieces at once leave the packers no spare time. */
+    @Test
+    void everyFrameOfAStreamHasAChecksum() {
+        ByteBuffer piece = ByteBuffer.wrap(drawn(new Random(1), Content.PIECE_BYTES));
+        List<CompletableFuture<Boolean>> hasChecksum = Stream.generate(
+                        () -> ZstdFrames.packed(piece, /* hasDigest= */ false))
+                .limit(500L * ZstdFrames.THREADS)
+                .map(packed -> packed.thenApply(frame -> (frame.get(Integer.BYTES) & 1 << 2) != 0))
+                .toList();
+        assertThat(hasChecksum.stream().filter(has -> !has.join()).count()).isZero();
     }
 
     /** From a few values to all, and from even to very uneven. */

@@ -9,6 +9,7 @@ import almanac.client.Outcome;
 import almanac.client.TableEdit;
 import almanac.client.TableName;
 import almanac.client.WriteOptions;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -235,6 +236,19 @@ class ManyEditsTest extends ApiContract {
         http.put(undelete.formatted("b"), "{'name':'Broad bean','price':'2'}").fails(400, "rule_violation");
         http.put(undelete.formatted("b"), "{'name':'Bean','price':'2'}").ok();
         http.put(undelete.formatted("c"), "{'name':'Corn','price':'3'}").fails(400, "rule_violation");
+    }
+
+    @Test
+    @KnownBug("try-carried-1")
+    void rowThatWasPatchedInItsDeletionsCommitComesBackOnceThatColumnIsRemoved() {
+        http.patch(table, "{'rules':{'price':{'type':'number','min':5}}}").ok();
+        send(
+                http,
+                edit("1", "'op':'patch','key':'a','row':{'name':'Apricot'}"),
+                edit("2", "'op':'delete','key':'a'"));
+        http.post(table + "/columns", "{'remove':['name']}").ok();
+
+        http.put(table + "/rows/a?undelete=true", "{'price':'1'}").ok();
     }
 
     @Test
