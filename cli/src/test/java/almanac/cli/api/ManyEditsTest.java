@@ -242,10 +242,7 @@ class ManyEditsTest extends ApiContract {
     @KnownBug("try-carried-1")
     void rowThatWasPatchedInItsDeletionsCommitComesBackOnceThatColumnIsRemoved() {
         http.patch(table, "{'rules':{'price':{'type':'number','min':5}}}").ok();
-        send(
-                http,
-                edit("1", "'op':'patch','key':'a','row':{'name':'Apricot'}"),
-                edit("2", "'op':'delete','key':'a'"));
+        send(http, edit("1", "'op':'patch','key':'a','row':{'name':'Apricot'}"), edit("2", "'op':'delete','key':'a'"));
         http.post(table + "/columns", "{'remove':['name']}").ok();
 
         http.put(table + "/rows/a?undelete=true", "{'price':'1'}").ok();

@@ -19,4 +19,8 @@ record Deadline(long arrivalMillis, long waitEndMillis, long barrierEndMillis, l
                 arrivalMillis + Math.max(millis, BARRIER_MILLIS),
                 arrivalMillis + Lookups.MAX_WAIT_MILLIS);
     }
+
+    Deadline withBarrierFrom(long nowMillis) {
+        return new Deadline(arrivalMillis, waitEndMillis, Math.min(nowMillis + BARRIER_MILLIS, endMillis), endMillis);
+    }
 }

@@ -318,8 +318,17 @@ public final class Lookups {
             }
         }
         long tenantGeneration = Tenant.generation(node.catalog(), lookup.table().tenant());
-        Answer answer = new OtherCopies(node, floors, lookup, allowance, tenantGeneration, order)
-                .ask(holders, deadline.waitEndMillis(), deadline.endMillis());
+        Answer answer;
+        try {
+            answer = new OtherCopies(node, floors, lookup, allowance, tenantGeneration, order)
+                    .ask(holders, deadline.waitEndMillis(), deadline.endMillis());
+        } catch (AlmanacException e) {
+            if (e.code() == ErrorCode.VERSION_NOT_REACHED) {
+                // No copy reaches the version of a drop, of which this node may have heard meanwhile.
+                absent.require(lookup.table(), true, deadline.withBarrierFrom(node.nowMillis()));
+            }
+            throw e;
+        }
         if (answer == null) {
             absent.require(lookup.table(), lookup.minVersion() > 0, deadline);
             throw ErrorCode.UNAVAILABLE.because("No copy of " + lookup.table() + " can answer. Try again.");
