@@ -21,7 +21,9 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.FutureListener;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,8 @@ final class HttpNode {
     private final String host;
     private final String authorization;
     private final FixedChannelPool pool;
+    /** The connections that wait for their next request. Only on the loop. */
+    private final Set<Channel> idle = new HashSet<>();
 
     HttpNode(EventLoop loop, URI url, Credentials credentials, int mostConnections) {
         this.loop = loop;
@@ -114,6 +118,7 @@ final class HttpNode {
         private @Nullable Future<?> timeout;
 
         void begin(Channel channel, int timeoutSeconds, Consumer<Reply> listener) {
+            idle.remove(channel);
             this.listener = listener;
             timeout =
                     loop.schedule(() -> end(channel, Reply.none("timed out"), false), timeoutSeconds, TimeUnit.SECONDS);
@@ -134,15 +139,20 @@ final class HttpNode {
             end(context.channel(), Reply.none("the connection was closed"), false);
         }
 
+        /** A machine that has lost power closes no connection, and resets each at its next use. That would take a retry for each. */
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            List.copyOf(idle).forEach(Channel::close);
             end(context.channel(), Reply.none(cause), false);
         }
 
         private void end(Channel channel, Reply reply, boolean reusable) {
             Consumer<Reply> told = listener;
             listener = null;
-            if (!reusable) {
+            if (reusable) {
+                idle.add(channel);
+            } else {
+                idle.remove(channel);
                 channel.close();
             }
             if (told != null && timeout != null) {
