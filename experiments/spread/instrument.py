@@ -6,7 +6,8 @@
     H MICROS MILLIS THREAD ID        an event loop or the engine stood for 5 ms or more; "watch" means that any thread would have
     S ID STACK                       where that was
 
-With TRACE_ALL, any task's wait of over 60 ms is logged too. The words `choice`, `queues` and `pace` in the file `off` there switch those parts off.
+With TRACE_ALL, any task's wait of over 60 ms is logged too. The words `choice`, `queues`, `pace`, `cores` and `replica` in the file `off` there switch
+those parts off, and `puts=N` sets the large puts in flight.
 """
 import pathlib, re, sys
 
@@ -221,5 +222,3 @@ edit("CommitQueues", r"if \(pointer.generation\(\) > newest", r'\g<0> && !Trace.
 edit("PacedSending", r"blind \|\| rate", r'Trace.isOff("pace") || \g<0>')
 edit("PacedSending", r"if \(sending && !", r'\g<0>Trace.isOff("pace") && !')
 edit("RangeReads", r"get.range.name\(\).startsWith\(ObjectNames.PACKS\)", r'\g<0> && !Trace.isOff("replica")')
-edit("Staging", r"hasIndexedEnough = \(\) -> isShared.*", r'\g<0> if (Trace.isOff("overlap")) { awaitIndexes(hasIndexedEnough);'
-     r" indexDeadline = Math.min(indexDeadline, node.nowMillis() + BRIEF_MILLIS); hasIndexedEnough = () -> false; }")

@@ -80,8 +80,6 @@ public final class Staging {
     private long nextChoiceBytes;
     private int shardingsSeen;
     private long indexDeadline;
-    /** Whether the holders that are still making the last index needn't be awaited. */
-    private BooleanSupplier hasIndexedEnough = () -> false;
 
     private long bytes;
 
@@ -125,7 +123,7 @@ public final class Staging {
         offered.clear();
     }
 
-    /** Has the copies fetch and index a row set, and waits until each shard is somewhere. {@link #await} waits for the others, or for most holders of each shard. */
+    /** Has the copies fetch and index a row set, and waits until each shard is somewhere. {@link #await} waits for the other whole copies. */
     public void index(RowSet set, long tableSeed, boolean areFilesNew) {
         seed = tableSeed;
         if (areFilesNew) {
@@ -154,10 +152,18 @@ public final class Staging {
                     .isAll());
         } while (findRoom(FileLayer.of(set)));
         indexDeadline = Math.min(indexDeadline, node.nowMillis() + STALL_MILLIS + 2 * (node.nowMillis() - startMillis));
-        Sharding sharding = node.holders().sharding(table, set.shards());
-        boolean isShared = asked.values().stream().noneMatch(StripeSet::isAll);
-        // A holder that is late with its shards answers through the others.
-        hasIndexedEnough = () -> isShared && sharding.isTrueOfMost(this::hasIndexed);
+        if (asked.values().stream().noneMatch(StripeSet::isAll)) {
+            leaveLateShards(node.holders().sharding(table, set.shards()));
+        }
+    }
+
+    /** A holder that is late with its shards answers through the others. Most are awaited, so that the rebase can lose one. */
+    private void leaveLateShards(Sharding sharding) {
+        BooleanSupplier mostHave = () -> sharding.isTrueOfMost(this::hasIndexed);
+        awaitIndexes(mostHave);
+        if (mostHave.getAsBoolean()) {
+            indexDeadline = node.nowMillis();
+        }
     }
 
     private boolean hasIndexed(String holder) {
@@ -279,7 +285,7 @@ public final class Staging {
             dispatch();
         }
         spreads().forEach(Spread::giveUp);
-        awaitIndexes(hasIndexedEnough);
+        awaitIndexes(() -> false);
         indexing.clear();
     }
 

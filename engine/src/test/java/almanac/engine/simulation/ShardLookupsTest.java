@@ -201,7 +201,7 @@ class ShardLookupsTest {
     }
 
     @Test
-    void aReplaceGoesOnWithOneIndexOfEachShardAndCommitsOnceMostHoldersHaveTheirs() {
+    void aReplaceGoesOnOnceMostHoldersOfEachShardHaveItsIndexAndWaitsForNoMore() {
         Scene.wide(scene -> {
             load(scene, 3);
             List<Network.Hold> late = sharding(scene).holdersOf(0).stream()
@@ -213,13 +213,14 @@ class ShardLookupsTest {
             scene.network.watch(message -> sent.add(message.what()));
 
             CompletableFuture<Long> replace = scene.start(scene.upload(TABLE, "", file(ROWS, "second")));
-            scene.cluster.within(2000, "it seeks duplicates", () -> sent.contains("Seek-duplicates"));
-            scene.outside.sleep(2000);
+            scene.outside.sleep(4000);
+            assertThat(sent).contains("Index-rows").doesNotContain("Seek-duplicates");
             assertThat(replace).isNotDone();
 
             late.getFirst().release();
             scene.outside.sleep(200);
             assertThat(replace).isCompleted();
+            assertThat(sent).contains("Seek-duplicates");
             assertThat(late.getLast().count()).isPositive();
         });
     }
