@@ -32,11 +32,15 @@ final class CallingLink extends LinkFrames {
 
     private static final long CHECK_MILLIS = 50;
 
+    /** A bulk link is closed once it has been idle for this long. By the next night a firewall may have forgotten it, unseen. */
+    private static final long BULK_IDLE_MILLIS = 2000;
+
     private record Pending(ByteBuffer message, long endNanos, CompletableFuture<byte[]> reply) {}
 
     private final NodeConfig node;
     private final ContextInternal loop;
     private final HttpClient client;
+    private final boolean isBulk;
     private final Map<Integer, Pending> pending = new HashMap<>();
     private int lastNumber;
     private long heardAtNanos;
@@ -46,6 +50,7 @@ final class CallingLink extends LinkFrames {
     CallingLink(NodeConfig node, PeerNetwork network, ContextInternal loop, boolean isBulk) {
         this.node = node;
         this.loop = loop;
+        this.isBulk = isBulk;
         this.client = loop.owner().createHttpClient(network.clientOptions());
         loop.runOnContext(_ -> network.open(
                         client,
@@ -120,8 +125,11 @@ final class CallingLink extends LinkFrames {
         if (!late.isEmpty() && now - heardAtNanos > TimeUnit.MILLISECONDS.toNanos(4 * CHECK_MILLIS)) {
             fail();
         }
+        if (isBulk && pending.isEmpty() && now - heardAtNanos > TimeUnit.MILLISECONDS.toNanos(BULK_IDLE_MILLIS)) {
+            fail();
+        }
         isChecking = false;
-        if (!pending.isEmpty()) {
+        if (!pending.isEmpty() || (isBulk && !hasFailed)) {
             checkSoon();
         }
         refuse(late);

@@ -9,8 +9,10 @@ import almanac.server.net.PeerNetwork;
 import almanac.server.store.StoreCluster;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -107,6 +109,28 @@ class LoopLinksTest {
         }
 
         assertThat(areEchoes).allMatch(CompletableFuture::join);
+    }
+
+    @Test
+    void anIdleBulkLinkIsClosedAndTheNextCallOpensAnother() {
+        CompletableFuture<Void> closed = new CompletableFuture<>();
+        servers.createHttpServer(answering.serverOptions("127.0.0.1", port))
+                .requestHandler(request -> {
+                    ((ConnectionBase) request.connection())
+                            .channel()
+                            .closeFuture()
+                            .addListener(_ -> closed.complete(null));
+                    AnsweringLink.serve(request, answering, message -> completedFuture(new byte[] {message[0]}));
+                })
+                .listen()
+                .await();
+        LoopLinks bulk = new LoopLinks(calling, spare.getOrCreateContext(), /* isBulk= */ true);
+        for (int night = 0; night < 2; night++) {
+            CompletableFuture<byte[]> reply = new CompletableFuture<>();
+            bulk.send(node, ByteBuffer.wrap(new byte[] {7}), PATIENT_MILLIS, reply);
+            assertThat(reply.join()).containsExactly(7);
+            assertThat(closed).succeedsWithin(Duration.ofMillis(PATIENT_MILLIS));
+        }
     }
 
     @Test
