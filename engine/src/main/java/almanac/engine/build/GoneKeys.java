@@ -50,7 +50,7 @@ final class GoneKeys {
             return true;
         }
         long[] numbers = numbers(lacking, 0);
-        List<Key> keys = lookUp(rowFile, numbers);
+        List<Key> keys = lookUp(file.onlyAtHolders(), rowFile, numbers);
         long bytes = (long) KEY_BYTES * numbers.length
                 + keys.stream().mapToLong(key -> key.bytes().length).sum();
         boolean fits = charge.bytes() + bytes <= mostBytes && charge.tryAdd(bytes);
@@ -64,7 +64,9 @@ final class GoneKeys {
     List<Key> standing(int rowFile, int[] lacking, int from) {
         long[] numbers = numbers(lacking, from);
         Named named = ahead.remove(rowFile);
-        return named != null && Arrays.equals(named.numbers(), numbers) ? named.standing() : lookUp(rowFile, numbers);
+        return named != null && Arrays.equals(named.numbers(), numbers)
+                ? named.standing()
+                : lookUp(file, rowFile, numbers);
     }
 
     private static long[] numbers(int[] lacking, int from) {
@@ -73,7 +75,7 @@ final class GoneKeys {
                 .toArray();
     }
 
-    private List<Key> lookUp(int rowFile, long[] numbers) {
+    private static List<Key> lookUp(NumberedFile file, int rowFile, long[] numbers) {
         List<Key> keys = file.keysOf(rowFile, numbers);
         List<Key> standing = new ArrayList<>();
         List<Integer> doubtful = new ArrayList<>();

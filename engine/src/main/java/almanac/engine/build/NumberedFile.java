@@ -58,9 +58,21 @@ public final class NumberedFile implements AutoCloseable {
     }
 
     private NumberedFile(Node node, LocalTables tables, TableName name, Table table, FileLayer file, RowStack opened) {
+        this(
+                node,
+                new FileRows.Source(name, table.snapshot().seed(), file),
+                tables.open(table.columns(), table.hash(), opened));
+    }
+
+    private NumberedFile(Node node, FileRows.Source source, LocalTables.Local local) {
         this.node = node;
-        this.source = new FileRows.Source(name, table.snapshot().seed(), file);
-        this.local = tables.open(table.columns(), table.hash(), opened);
+        this.source = source;
+        this.local = local;
+    }
+
+    /** For work that can be done without: it fails sooner than have a builder open the row files. It closes with this one. */
+    NumberedFile onlyAtHolders() {
+        return new NumberedFile(node, source.ofHolders(), local);
     }
 
     /** The table's last file, for work on a few of its rows. */
@@ -109,7 +121,7 @@ public final class NumberedFile implements AutoCloseable {
         if (!file().hasRowFiles()) {
             return keys;
         }
-        FileRows.Source asked = new FileRows.Source(source.table(), source.seed(), file(), mayOpen);
+        FileRows.Source asked = mayOpen ? source : source.ofHolders();
         KeyBatch lacking = new KeyBatch(0);
         for (int next = 0, atOnce = keys.count(); next < keys.count(); ) {
             int from = next;

@@ -421,6 +421,39 @@ class DifferencesTest {
         });
     }
 
+    @Test
+    void holdersThatAreSilentOnlyWhileTheFileArrivesDoNotMakeTheBuilderFetchTheLastOne() {
+        Scene.aged(scene -> {
+            List<String> rows = first(scene, ROWS);
+            scene.auditor.stop();
+            rows.remove(300);
+            Ask ask = scene.upload(
+                    TABLE, "", Stream.concat(Stream.of("id,a"), rows.stream()).toArray(String[]::new));
+            Iterator<String> lines =
+                    Stream.concat(Stream.of("id,a"), rows.stream()).iterator();
+            Network.Hold silence = scene.network.holdRequests(Scene.starting("Name-rows"));
+            List<Network.Message> sent = new ArrayList<>();
+            scene.network.watch(sent::add);
+            Body body = () -> {
+                String line = lines.hasNext() ? lines.next() + "\n" : "";
+                if (line.isEmpty()) {
+                    silence.release();
+                }
+                return scene.outside
+                        .timer(line.startsWith("k900,") ? 200_000 : 1)
+                        .thenApply(_ -> line.getBytes(UTF_8));
+            };
+
+            assertThat(scene.call(engine -> Scene.replace(engine, ask, body)).changes())
+                    .isEqualTo(new FileChanges(0, 0, 1));
+            assertThat(sent)
+                    .filteredOn(Scene.starting("stream base"))
+                    .as("each is read once, to check it")
+                    .isNotEmpty()
+                    .doesNotHaveDuplicates();
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"probe base", "Shard-rows"})
     void fileWhoseFirstSampleIsSlowIsStillADifference(String slowCall) {
