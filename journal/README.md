@@ -79,6 +79,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Indexing while rows arrive, built and dropped](index-drafts.md)
 - [A flat profile: what is left in the main job's data path](flat-profile.md)
 - [Replacing aged and merged tables, and nightly files](aged-merged-and-nightly.md)
+- [A real night on one machine](real-night.md)
 - [Tables with a past, at full size](past-at-full-size.md)
 - [One gzip member on many cores](gzip.md)
 - [One zstd frame on many cores](zstd.md)

@@ -43,7 +43,8 @@ These could still lie under a difference, a repeat, a merge or an edit. The firs
 - Every replace reads whole all the files that it keeps, in a read that begins after the upload does. A difference does so while its rows arrive, and a small file that commits in one swap reads only the last file. If that finds damage it may get `table_damaged`, and the next try is stored whole and keeps the edits.
 - A merge, and a file that is saved as edits, read the table whole unless the builder has done so lately. Each merge of a feed can't read gigabytes, so "lately" is a second for each MiB, and an hour at most.
 
-A nightly difference or repeat thus reads the previous file from the store once, and a merged table is read at up to 1 MiB/s, or once an hour if that is more. The merge that finds a read due waits for it. None of this was timed.
+A nightly difference or repeat thus reads the previous file from the store once, and a merged table is read at up to 1 MiB/s, or once an hour if that is more. The merge that finds a read due waits for it. None of this was timed then.
+From level 7 the store node [reads it where it lies](../real-night.md#what-changed), which for 300 million cached rows ends within about a second, while the file arrives.
 
 ## What stays open
 
