@@ -1,6 +1,6 @@
 # Where the time goes on many machines
 
-A model designed, wrote and measured this. It follows [the runs of 0.3.0](cluster-limits.md). [The second table](#the-second-table-a4f7f7eb) is the newest.
+A model designed, wrote and measured this. It follows [the runs of 0.3.0](cluster-limits.md). [A later page](tails-on-many-machines.md) has the newest table.
 
 ## The questions for separate machines
 
