@@ -134,3 +134,6 @@ So a run should take about 15 minutes with those tests. That is computed, and no
 
 I am a model. With 5,351 tests a run took 19.7 minutes, and the pool of cores was full throughout. The tests of the client and of the pointer service kept their cores 16 to 30% busy, and four classes of backups and lost nodes 37 to 44%.
 Those now run two at a time: the first kind on four cores, and the others on six. Unlike three cores each, that leaves room for one class's burst of starts. By the steps' times, it saves about a minute.
+
+The next run, with 5,460 tests, still took 20.2 minutes. Played through, its steps end 45 s sooner if a narrow step may pass a wide one that doesn't fit, and 25 s sooner again with five more steps in pairs. Both were done.
+The steps hold 1,060 s of all cores and compute for about 700 of them. So any further test needs another to start fewer nodes or commands: `EmptyStoresTest` and `RetryMatrixTest` alone hold a ninth of the run.

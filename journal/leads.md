@@ -230,3 +230,13 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | Sync's refusal of a cut gzip names a part's number, and no file | not tried | A tester saw it once |
 | A first start that crashes with only some store folders enrolled skips the search for files at the next | not tried | A fixer read it |
 | `check-all`: a serving node refuses lookups as removed, up to 2 s before its removal ends, and without `stopping` | not settled | Seen in [the one whole run](testing-after-the-preview.md), where it broke `LOOKUPS_GO_ON`. No other node refused |
+
+## From the speed work after 0.4.0
+
+Models found these.
+
+- **A story that was too long, and not endless.** `promisesHoldUnderPurges` drew the heaviest story for its seed 0: five fast editors for 21 s, with tiny files. It ended after 10.5 million events, just over the bound that stops endless scripts.
+  With that length and those editors, a787ab65 takes 6.0 million and b295d8ac 7.4, each on another schedule. So the bound is now 30 million. Every endless script still fails. Whether the rise from 6.0 is more than chance is not known.
+- **A refusal that the model doesn't expect.** At b295d8ac, `SimulationTest#promisesHoldWhileColumnsChange -Dseeds=2` fails with "nothing justifies CONFLICT". `UploadColumns.requireReturnedColumns` refuses a dry run that lacks a column which was removed and came back. It is not traced, and a fresh seed can meet it.
+- The page's ETag seems not to cover held edits or an expiry, so its undo might take back a colleague's edit to the same value.
+- Ratis caps a follower's commit index at its flushed index, but that may stay too high until a queued truncation ends. The cleaner's wait for all voters rests on it.

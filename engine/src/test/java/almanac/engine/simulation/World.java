@@ -12,8 +12,8 @@ import java.util.function.Consumer;
  */
 final class World {
     private static final boolean VERBOSE = Boolean.getBoolean("simulation.verbose");
-    /** Ends a script that waits for ever. The longest that ends takes about a tenth of this. */
-    private static final long MAX_EVENTS = 10_000_000;
+    /** Ends a script that waits for ever. The longest that is known to end takes about a third of this. */
+    private static final long MAX_EVENTS = 30_000_000;
 
     private static volatile World current;
 
