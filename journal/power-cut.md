@@ -17,13 +17,13 @@ Twelve nodes shared 18 cores of a Xeon and one disk, with no archives of classes
 | They have its index, and are ready | 17.6 to 18.1 | **40.7 to 44.9** |
 
 So lost files give the times of the separate machines. That they were lost there too is likely, since those cuts followed replaces, but it isn't proven.
-Each node fetched 1.1 GB in 26 s, while its downloading threads used 2 to 36% of a core. Meanwhile the builder fetched and indexed the whole table too, for the edits that no holder could answer. The index then took 5 to 7 s.
+Each node fetched about 1.1 GB in 26 s, while its downloading threads used 2 to 36% of a core. Meanwhile the builder fetched and indexed the whole table too, for the edits that no holder could answer. The index then took 5 to 7 s.
 
 | Change | Its own gain |
 |---|---|
 | A serving node syncs each new file of rows in the background. It does so only on a machine without a store or pointer node, whose edits would queue behind it | It turns the second column into the first, but for the files of the last seconds. Linux takes half a minute by itself. Not timed, since it is off on one machine |
 | It reads its old files into the system's cache while it waits for the map | Not timed alone. Here that read took 2 s, and began after the map |
-| It loads the tables in shards first, and not by their names | Not timed alone. The large table began 3 to 7 s after the map |
+| It loads the tables in shards first, and not by their names | Not timed alone. The large table was open 4 to 8 s after the map |
 
 ## The stall ten seconds after the start
 
@@ -33,8 +33,8 @@ Each node fetched 1.1 GB in 26 s, while its downloading threads used 2 to 36% of
 2. Each holder takes 0.5 to 1.4 s to fetch it. The threads that do so had a niceness of 10, and shared the bulk cores with some twenty compilers. The builder waits for its holders for only 0.3 s.
 3. The table's copies stand still, so its lookups are forwarded, in code that has never run. All commits then reach the copies up to 2 s late.
 
-Runs of edits now have threads that don't give way. The collapse came in four rounds of four before that. It came in none of four after it, though two of those had other options too, and one had a single second of 0.7 s.
-In a fifth round, the first start of the cluster had already taken 30 s, and everything was slow. The host was probably withholding cores, as it did a minute later.
+Runs of edits now have threads that don't give way. The collapse came in four rounds of four before that, and not in one more in which no thread was kept to the bulk cores. It came in none of four after it, though two of those had other options too, and one had a single second of 0.7 s.
+In one more run, the first start of the cluster had already taken 30 s, and everything was slow. The host was probably withholding cores, as it did a minute later.
 
 **Wrong guesses.** The stalls seemed to end on whole seconds, and I suspected the kernel. My filter had printed the first line of each second. Ordinary time slices changed nothing.
 
