@@ -25,6 +25,9 @@ Each node fetched about 1.1 GB in 26 s, while its downloading threads used 2 to 
 | It reads its old files into the system's cache while it waits for the map | Not timed alone. Here that read took 2 s, and began after the map |
 | It loads the tables in shards first, and not by their names | Not timed alone. The large table was open 4 to 8 s after the map |
 
+The same run on 5afaed1c, which has all of this page's changes, took 17.2 s with the files and 37.9 without. With them, lookups had a p99 of 32 ms or less from the second second on. Before, they had waited up to 8.5 s all through the twelve that were watched.
+Those are single runs, two hours apart. The small tables were loaded 4 s after the map, so without its files a node still waits about 20 s for the large one alone, with its port shut.
+
 ## The stall ten seconds after the start
 
 [blackout.md](blackout.md) left that untraced. On 18 cores it is a collapse: lookups waited 7 to 12 s, for about ten seconds. A log of slow steps showed the same beginning in each of the three rounds that had one.
@@ -51,7 +54,7 @@ So the engine's thread, which loads the copies, ran for a quarter of the time an
 | That, with the compilers and the collector on all cores | 14.5 |
 | **Three compilers** | 14.4 |
 
-A node whose share of a larger machine is at most four cores now gets three, unless it builds. A machine with one node is unchanged.
+A node whose share of a larger machine is at most four cores now gets three, unless it builds. A machine with one node is unchanged. A replace of 100 million rows on those cores took 5.4 and 6.4 s with three, and 5.9 with twelve; another run with twelve met its time limit. That is too few to rule out a cost.
 
 ## Where the time goes now
 

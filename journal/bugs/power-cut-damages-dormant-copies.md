@@ -35,7 +35,7 @@ The status asks a second time, within the same second.
 
 ## Test
 
-`DormantCopiesTest.copyOfWhichAPowerCutLeftOnlyTheLabelIsLoadedWhileTheStoreIsUp` was expected to fail, and now passes. `SplitShelfTest.startRestsOnNoByteOfALargeThing` checks the report, and no test shows the order of the sync.
+`DormantCopiesTest.copyOfWhichAPowerCutLeftOnlyTheLabelIsLoadedWhileTheStoreIsUp` was expected to fail, and now passes, as does the tester's script. `SplitShelfTest.startRestsOnNoByteOfALargeThing` checks the report, and no test shows the order of the sync.
 `HttpPeersTest.secondTryReachesANodeThatLostPowerSinceTheLastCall` shows that one try fails, and two don't. No test shows the other leads.
 
 ## Cost
