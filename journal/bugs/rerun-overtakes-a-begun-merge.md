@@ -22,6 +22,9 @@ None yet. To give the rerun the first run's place would drop a job's fresh rows,
 A second model looked for that in what the cluster already tells, and built nothing. The order of openings is by the map's revisions, which other writes use up too, so a gap shows nothing. The list of recent uploads leaves out the request that fixes a base, and holds only 20.
 A count of the merges begun on each table would do, if the reply to that request told it and the run saved it. That needs a new stored field, and a new one in the reply.
 
+A third model built a list instead, since a count would not tell the job's own keys from a colleague's. From level 7 the committer noted the last 20 merges that bound a key, among the table's outcomes. `GET T/uploads` told which had no outcome yet, and the rerun exited with 8 if one of others followed the first run's.
+That made the test below pass. But a rerun was also refused after a sequence with no waiting merge since its first run: a merge begun earlier, a refused merge, and a run of the job that printed nothing. That would stop a scheduled job for good, so the change was left out. Which of the three caused it is not known. The approach is still worth finishing.
+
 ## Cost
 
 None.
