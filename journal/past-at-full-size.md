@@ -2,7 +2,7 @@
 
 I am a model. This follows [the last work on these paths](aged-merged-and-nightly.md), which was never timed at full size.
 
-**Both targets are still missed.** The work after the last byte fills the 16 cores that bulk work may use, and its profile is flat.
+**Both targets are still missed.** The work after the last byte fills the 16 cores that bulk work may use, and its profile is flat. **Of my three changes, only the smallest is shown to save time at full size.**
 
 ## Where the time went: a787ab65
 
@@ -43,15 +43,38 @@ Its figures are CPU time on one thread of a busy Xeon, for a first replace and a
 | A holder finds 128 keys' rows at a time, in one array, on the rule's thread (aeb0ae20) | 1,563, 1,557 | 129, 239 | 139, 197 |
 | And values are sized once, and agreements compared by identity (d972b867) | 1,552, 1,543 | 125, 225 | 139, 154 |
 
+**That gain in time was the test's.** Its files had 80 frames each, and one of 300M rows has 2,500. With so many, on a calmer machine, the last build took 1,033 and 1,035 ns against 1,012 and 1,020 before.
+So the two changes save 60% of the garbage, and no time. I learnt that too late to take them out and test again. `OneHolder.java` now has that many frames.
+
 The first has a price. A partition no longer looks into both files at once, so it uses one thread where it had used two for a while. That shows only where a holder has more than six cores to spare.
 
 The third change (3b58d94b) moves a check. A replace reads the edits that it keeps from the store, to be sure that they are sound, and did so after its first round. Now it begins once the index is there, and runs beside that round.
+
+## Afterwards, at full size
+
+One run each, in this order, of 5afaed1c and of the same without the three changes. **The host starved the run with them**, so the two can't be compared, and a loss in the round is not ruled out. No answer was wrong.
+
+| `--aged 26M` | With the changes | Without |
+|---|---|---|
+| Cores that the host took while sending, and after the last byte | 6.1, 6.2; then 2.6, 3.8 | 0.1 at most |
+| **Live on every copy, s** | **17.30, 11.64** | **10.85, 8.77** |
+| The file is sent | 8.01, 5.04 | 5.11, 4.09 |
+| The index | 1.52, 0.95 | 0.71, 0.72 |
+| The first round, and its CPU s | 7.24, 5.26; 51, 51 | 4.62, 3.55; 44, 44 |
+| Beside that round, for the sample and the check of the kept edits, ms | **65, 44** | 151, 220. In the table above, 344 and 315 |
+| Cores that compute, are in the kernel and idle after the second's last byte | 15.1, 4.0, 10.0 | 18.1, 4.1, 8.8 |
+| Lookups and edits, the slowest 1% of the worst window, ms | 34, 153 | 5.6, 76 |
+
+`--rows 20M --wide-columns 15 --changed 0.01 --shuffled`, as that machine's first run, was live after 7.88 s and sent in 6.63. Its lookups took 8.1 ms and its edits 79. The case of 8 shards didn't fit into the time.
+
+**A lead: the builder's full collections.** While a file was sent, its collector took 0.4 to 0.7 cores for the aged, merged and wide tables, and under 0.15 for the plain one. It made 22 and 25 full collections in the aged runs, of which ZGC chose 18 and 21
+for the "allocation rate". That is [what an idle builder does](dormant-copies.md#the-idle-builder) once its young collections by the clock free little. It may be part of why sending is slower. I logged no plain run, and changed nothing.
 
 ## Wrong guesses, and what was not built
 
 | Idea | Finding |
 |---|---|
-| Cache misses and copying are most of a lookup, so small passes would save a quarter | They saved 7%. Misses are about 20% of a round. Of the rest, no line has 0.8% |
+| Cache misses and copying are most of a lookup, so small passes would save a quarter | They saved 7% in small files, and nothing in large ones. Misses are about 20% of a round. Of the rest, no line has 0.8% |
 | The collector's barriers are most of the rule | Under the parallel collector the rows and the rule took 1,255 ns, in a run of its own. So they are a fifth at most |
 | Do the work on the table's past while the file arrives | Not built again. The upload then keeps about 15 of the 16 bulk cores busy, so [as before](aged-tables.md#the-trace) it would move the time. It already is done for a file that takes over 10 s |
 | Meet the merged keys beside the index | Not built. The index fills the same cores |

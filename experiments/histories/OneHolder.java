@@ -18,7 +18,7 @@ import java.util.stream.*;
 
 /** A holder's round over a table's held edits, on one thread. See InTurn.java. */
 public class OneHolder implements IntFunction<long[]> {
-    static final int ROWS = 9_600_000, FRAME = 120_000, LINE = 27, HEAD = 15, BITS = 4;
+    static final int ROWS = 9_600_000, FRAME = 3_840, LINE = 27, HEAD = 15, BITS = 4;
     final KeyHash hash = new KeyHash(42);
     final Columns columns = Columns.of(new Schema(List.of("sku", "price", "team"), 0));
     final Arena arena = Arena.ofShared();
@@ -100,7 +100,7 @@ public class OneHolder implements IntFunction<long[]> {
     IndexedRows indexed(MemorySegment text) {
         Packing packing = new Packing(hash, Learner.fixedOn(frame(new Packing(hash), text, 0).frames().getFirst().frame().codec()));
         List<FileRef> sealed = IntStream.range(0, ROWS / FRAME).parallel().mapToObj(number -> frame(packing, text, number)).toList().stream()
-                .gather(Gatherers.windowFixed(10)).map(RowFile::seal).toList();
+                .gather(Gatherers.windowFixed(25)).map(RowFile::seal).toList();
         OpenRows open = new OpenRows(new RowSet(sealed), hash, sealed.stream().map(file -> new Source.InMemory(held(file.inlineBytes()))).toList());
         IndexLayout layout = new IndexLayout(open);
         return new IndexedRows(open, layout, StripeSet.ALL, IntStream.range(0, layout.files()).parallel().mapToObj(file -> {
