@@ -89,7 +89,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An edit on a bucket waits for one call](bucket-in-one-call.md)
 - [Shipping a table: finished files, compressed where they cross a network](shipping.md)
 - [Making the uploader's link count](uploaders-link.md)
-- [Packing without matches](quick-packing.md)
+- [Packing without matches](quick-packing.md), which lost
 - [Parsing CSV: a byte scanner, cut by reading quotes backward](csv-parser.md)
 - [Files in doubt: judge the top, rewrite the rest](doubtful-files.md)
 - [Parquet and JSON Lines](parquet.md)

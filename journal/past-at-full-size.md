@@ -44,9 +44,9 @@ Its figures are CPU time on one thread of a busy Xeon, for a first replace and a
 | And values are sized once, and agreements compared by identity (d972b867) | 1,552, 1,543 | 125, 225 | 139, 154 |
 
 **That gain in time was the test's.** Its files had 80 frames each, and one of 300M rows has 2,500. With so many, on a calmer machine, the last build took 1,033 and 1,035 ns against 1,012 and 1,020 before.
-So the two changes save 60% of the garbage, and no time. I learnt that too late to take them out and test again. `OneHolder.java` now has that many frames.
+So the two changes save 60% of the garbage, and no time. The first, which reused an array, has been taken back for that reason. The runs below still had it. `OneHolder.java` now has that many frames.
 
-The first has a price. A partition no longer looks into both files at once, so it uses one thread where it had used two for a while. That shows only where a holder has more than six cores to spare.
+The first also had a price: a partition no longer looked into both files at once, so it used one thread in place of two.
 
 The third change (3b58d94b) moves a check. A replace reads the edits that it keeps from the store, to be sure that they are sound, and did so after its first round. Now it begins once the index is there, and runs beside that round.
 

@@ -1,5 +1,7 @@
 # Packing without matches
 
+**This was taken back, since it made no upload faster.** [The patch](../experiments/intake/huffman-only.patch) applies to a787ab65.
+
 A model measured and wrote this. It follows [the uploader's link](uploaders-link.md).
 
 **Problem.** [On separate machines](where-the-time-goes-on-many-machines.md#what-stands-in-the-way), the sender's eight cores need 8.1 s for 300 million rows, where its link needs 4.6. zstd takes 36 of those 65 core-seconds.
@@ -36,7 +38,7 @@ Like a stored frame, it has no checksum of its own. The digest of a file or a pa
 
 **A wrong guess:** code a piece whenever others wait for a packer. A connection takes its pieces in bursts, so most pieces were only coded while half of the sender's cores idled. On a slow link that would cost a quarter more time.
 
-Now the packers seek matches while they have worked for under half of the last moments (`SpareTime`). So a slow link gets level 1 as before, and a fast one a mixture.
+Then the packers sought matches while they had worked for under half of the last moments (`SpareTime`). So a slow link gets level 1 as before, and a fast one a mixture.
 Time that is spent on matches no longer counts as a sign that the packers set the pace.
 
 ## What it gained
@@ -56,3 +58,17 @@ Reading, sending and compiling took more than the other half of its cores, so th
 ## The question for one more borrowing
 
 Does the code pay once the sender stops trying plain bytes, or spends less of its time on matches? That takes a real link and a sender of eight cores, but no load, and only one serving node.
+
+Thirteen machines with 58 cores took 300 million rows again and again, from each sender in turn. Each cell has three runs, after one of each build that had no archive of classes.
+
+| Sender | Acknowledged, s | Core-seconds | GB on its link |
+|---|---|---|---|
+| As before | 15.1, 14.1, 15.5 | 62, 60, 66 | 4.1, 4.0, 4.6 |
+| Matches for half of the time | 15.1, 24.5, 14.4 | 66, 81, 56 | 4.9, 5.6, 4.5 |
+| The same, and busy packers cause no trial of plain bytes | 17.2, 19.7, 14.4 | 75, 78, 62 | 5.1, 5.1, 4.8 |
+| That, with matches for a quarter of the time | 17.5, 14.1, 14.8 | 72, 65, 68 | 5.2, 4.7, 4.9 |
+| That, with no matches | 16.1, 14.4, 15.8 | 68, 63, 66 | 4.9, 4.6, 5.4 |
+
+**It doesn't pay.** Even with no matches the sender saved no processor time, and its link carried 0.5 to 1.3 GB more than the code's 4.1. Why is not traced. Parts that are sent twice and resent segments are the suspects, and would cost the old sender too.
+Of three sets of machines it gained on one. That doesn't justify 300 lines of a coder of our own, which had [let damage through](bugs/coded-stream-had-no-checksum.md) once already.
+Whoever tries again should first count what the link carries beyond the frames, and profile a sender on such a machine.

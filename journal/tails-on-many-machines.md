@@ -49,7 +49,7 @@ We also expected our own stalls to make the edits' tail. But in many replaces on
 ## The table: a787ab65 and 9def8dc8
 
 Forty machines ran the two in turn, three times each. Every turn had a new cluster, the whole load and two replaces. None of 343 million answers was wrong or lost.
-The newer build has all other work of that evening, and still had the overlap that was taken back. The sender's bare link gave 555 MB/s, and the stores' 88 to 390, with a mean of 226.
+The newer build has all other work of that evening, and still had the overlap and [the sender's Huffman code](quick-packing.md), which were both taken back. The sender's bare link gave 555 MB/s, and the stores' 88 to 390, with a mean of 226.
 
 | Medians of six replaces; latencies are the p99 of the worst 10 s, in ms | a787ab65 | 9def8dc8 | Target |
 |---|---|---|---|

@@ -32,3 +32,5 @@ None.
 ## Test
 
 `RerunTest.aReorderedRerunDoesNotOvertakeAMergeThatHasOnlyFixedItsBase` is an expected failure.
+
+[The attempt](../../experiments/begun-merges/attempt.patch) applies to about 5afaed1c. Its own text calls the bug fixed, which it is not.

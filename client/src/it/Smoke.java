@@ -32,7 +32,7 @@ public final class Smoke {
             expect("table_not_found", found.get(1).failure().orElseThrow().code());
         }
         // A small file leaves unpacked, so zstd is tried by itself.
-        var pack = Class.forName("almanac.client.ZstdFrames").getDeclaredMethod("matched", ByteBuffer.class);
+        var pack = Class.forName("almanac.client.ZstdFrames").getDeclaredMethod("pack", ByteBuffer.class);
         pack.setAccessible(true);
         int packed = ((ByteBuffer) pack.invoke(null, ByteBuffer.allocate(100_000))).remaining();
         expect(true, packed < 1000);

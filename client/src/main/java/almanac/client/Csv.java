@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -184,12 +183,11 @@ public final class Csv {
                 && (content.length() < 0 || content.length() > Content.PIECE_BYTES);
         boolean isBrief = content.length() >= 0 && content.length() <= BRIEF_BYTES && packing.isNeedless();
         boolean packs = isPackable && !isBrief;
-        OptionalInt crc32c = content.crc32c();
-        crc32c.ifPresent(crc -> call.header(packs ? "Unencoded-Digest" : "Content-Digest", digest(crc)));
+        content.crc32c().ifPresent(crc -> call.header(packs ? "Unencoded-Digest" : "Content-Digest", digest(crc)));
         if (packs || !encoding.isEmpty()) {
             call.header("Content-Encoding", packs ? "zstd" : encoding);
         }
-        Content sent = packs ? new PackedContent(content, crc32c.isPresent(), packing, progress) : content;
+        Content sent = packs ? new PackedContent(content, packing, progress) : content;
         LongConsumer ofSent =
                 packs ? position -> {} : isPackable ? packing.watching().andThen(progress) : progress;
         return call.body(type, new Payload(sent, ofSent)).lengthy();

@@ -14,14 +14,12 @@ final class PackedContent implements Content {
     private record Frame(int fileBytes, CompletableFuture<ByteBuffer> bytes) {}
 
     private final Content plain;
-    private final boolean hasDigest;
     private final Packing packing;
     private final LongConsumer progress;
 
     /** @param progress is told positions in the plain content */
-    PackedContent(Content plain, boolean hasDigest, Packing packing, LongConsumer progress) {
+    PackedContent(Content plain, Packing packing, LongConsumer progress) {
         this.plain = plain;
-        this.hasDigest = hasDigest;
         this.packing = packing;
         this.progress = progress;
     }
@@ -68,7 +66,7 @@ final class PackedContent implements Content {
                         ahead.add(new Frame(
                                 piece.remaining(),
                                 packs
-                                        ? ZstdFrames.packed(piece, hasDigest)
+                                        ? ZstdFrames.packed(piece)
                                         : CompletableFuture.completedFuture(ZstdFrames.stored(piece))));
                     }
                 }

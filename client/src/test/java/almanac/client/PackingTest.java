@@ -124,16 +124,13 @@ class PackingTest {
         Content plain = new MemoryContent(List.of(direct, ByteBuffer.wrap(file).position(10 << 20)));
         List<Long> positions = new ArrayList<>();
         packing = new Packing(() -> nowNanos, () -> packerNanos, true);
-        Content.Reading frames = new PackedContent(plain, true, packing, positions::add).open();
+        Content.Reading frames = new PackedContent(plain, packing, positions::add).open();
         ByteArrayOutputStream sent = new ByteArrayOutputStream();
-        List<Integer> lengths = new ArrayList<>();
         packing.callBegan();
         for (ByteBuffer frame; (frame = frames.next()) != null; nowNanos += 100L * frame.remaining()) {
             sent.write(frame.array(), frame.arrayOffset() + frame.position(), frame.remaining());
-            lengths.add(frame.remaining());
         }
-        assertThat(lengths).anyMatch(length -> length > Content.PIECE_BYTES);
-        assertThat(sent.size()).isLessThan(file.length * 2 / 3);
+        assertThat(sent.size()).isBetween(file.length / 3, file.length * 2 / 3);
         assertThat(positions).isSorted().endsWith((long) file.length);
         assertThat(new ZstdInputStream(new ByteArrayInputStream(sent.toByteArray())).readAllBytes())
                 .isEqualTo(file);

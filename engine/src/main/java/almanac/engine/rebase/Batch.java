@@ -6,10 +6,8 @@ import almanac.format.keyed.KeyBatch;
 import almanac.format.keyed.Value;
 import almanac.format.keyed.ValueAt;
 import almanac.format.keyed.Values;
-import almanac.format.rows.IndexedRows;
 import almanac.format.rule.Fate;
 import almanac.format.rule.RebaseRule;
-import almanac.format.view.BatchRows;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -114,16 +112,6 @@ final class Batch {
         return IntStream.range(0, count)
                 .filter(next -> !found.old().has(to + next))
                 .toArray();
-    }
-
-    /** Finds its keys in the previous file's row files. */
-    BatchRows inOld(IndexedRows rows) {
-        return new BatchRows(rows, keys, found.old());
-    }
-
-    /** The same in the uploaded file's. */
-    BatchRows inFresh(IndexedRows rows) {
-        return new BatchRows(rows, keys, found.fresh());
     }
 
     /** How many keys have been made ready. */

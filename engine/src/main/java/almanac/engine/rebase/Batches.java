@@ -1,5 +1,7 @@
 package almanac.engine.rebase;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.core.TableName;
 import almanac.engine.history.Traces;
 import almanac.engine.node.Node;
@@ -25,7 +27,6 @@ import almanac.format.rows.StripeSet;
 import almanac.format.rule.Trace;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
-import almanac.format.view.BatchRows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -33,8 +34,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Gathers what the rule needs to know of a table's edited keys, a {@link Batch} at a time. Tasks only. */
 final class Batches {
@@ -190,12 +189,6 @@ final class Batches {
     void feed(Batch batch, Predicate<Batch> work) {
         FileRows.Source old = sourceOf(table.base().file());
         FileRows.Source fresh = sourceOf(replacement.file());
-        if (batch.firstOldRows == null && isAtHand(old, batch.keys) && isAtHand(fresh, batch.keys)) {
-            IndexedRows oldRows = nearby.rowsOf(old.file().rowSet());
-            IndexedRows freshRows = nearby.rowsOf(fresh.file().rowSet());
-            node.compute(() -> feedFrom(oldRows, freshRows, batch, work));
-            return;
-        }
         boolean wantsMore = true;
         while (wantsMore && batch.ready() < batch.keys.count()) {
             Rows known = batch.ready() == 0 ? batch.firstOldRows : null;
@@ -218,39 +211,6 @@ final class Batches {
             batch.extend(count, oldRows.orElse(null), freshRows.orElse(null));
             wantsMore = node.compute(() -> work.test(batch));
         }
-    }
-
-    /** Whether this node has the row files in which those keys would be, or there are none. */
-    private boolean isAtHand(FileRows.Source source, KeyBatch keys) {
-        RowSet set = source.file().rowSet();
-        return set.isEmpty() || near(set, () -> keys.keys(0, keys.count())) != null;
-    }
-
-    /** Null unless this node has the stripes of all those keys. */
-    private @Nullable IndexedRows near(RowSet set, Supplier<Keys> keys) {
-        IndexedRows near = nearby.rowsOf(set);
-        boolean isNear = near != null
-                && (near.stripes().isAll()
-                        || near.stripes().holdsAll(node.compute(() -> StripeSet.of(keys.get(), table.hash()))));
-        return isNear ? near : null;
-    }
-
-    /** As {@link #feed}, all on the calling thread. A file without row files has null. */
-    private static boolean feedFrom(
-            @Nullable IndexedRows old, @Nullable IndexedRows fresh, Batch batch, Predicate<Batch> work) {
-        BatchRows inOld = old == null ? null : batch.inOld(old);
-        BatchRows inFresh = fresh == null ? null : batch.inFresh(fresh);
-        boolean wantsMore = true;
-        while (wantsMore && batch.ready() < batch.keys.count()) {
-            int from = batch.ready();
-            int to = batch.keys.count();
-            Rows oldRows = inOld == null ? null : inOld.find(from, to, RowSetHost.REPLY_BYTES);
-            to = oldRows == null ? to : from + oldRows.count();
-            Rows freshRows = inFresh == null ? null : inFresh.find(from, to, RowSetHost.REPLY_BYTES);
-            batch.extend(freshRows == null ? to - from : freshRows.count(), oldRows, freshRows);
-            wantsMore = work.test(batch);
-        }
-        return wantsMore;
     }
 
     private Batch batch(
@@ -349,10 +309,14 @@ final class Batches {
         if (set.isEmpty()) {
             return Optional.empty();
         }
-        IndexedRows near = near(set, () -> keys);
+        IndexedRows near = nearby.rowsOf(set);
+        boolean isNear = near != null
+                && (near.stripes().isAll()
+                        || near.stripes().holdsAll(node.compute(() -> StripeSet.of(keys, table.hash()))));
         return Optional.of(
-                near != null
-                        ? node.compute(() -> RowSetHost.find(near, source.seed(), keys, RowSetHost.REPLY_BYTES))
+                isNear
+                        ? node.compute(() ->
+                                RowSetHost.find(requireNonNull(near), source.seed(), keys, RowSetHost.REPLY_BYTES))
                         : node.fileRows().findFirst(source, keys, lane));
     }
 

@@ -99,13 +99,11 @@ public final class KeyBatch {
         ends[count++] = bytes.raw(source, offset, length).size();
     }
 
-    /** It has the keys end to end. */
-    public byte[] array() {
+    byte[] array() {
         return bytes.array();
     }
 
-    /** In that array. The key after the last starts where that one ends. */
-    public int start(int index) {
+    int start(int index) {
         return index == 0 ? 0 : ends[index - 1];
     }
 }

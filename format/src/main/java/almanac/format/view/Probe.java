@@ -28,7 +28,7 @@ final class Probe {
     private static final int MOST_AHEAD_BYTES = 128 << 10;
 
     /** What is loaded ahead for more keys than this has left the cache by their turn. */
-    static final int KEYS_PER_PASS = 128;
+    private static final int KEYS_PER_PASS = 128;
 
     private final Keys keys;
     private int maxBytes;
