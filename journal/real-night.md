@@ -102,7 +102,7 @@ On two other EPYCs, nearly the same code took 5.99 and 5.96 s, with p99s of 4.96
 
 ## What stands in the way
 
-- **Sending takes 4.8 to 5.1 s**, where the target leaves about 4.2. A plain replace under the mixed load [took 4.0 to 4.2](where-the-time-goes.md#the-second-table-after-the-work-on-those-tails). The sender's thread takes 2.9 CPU s of that. The builder's loops wait 4.4 s for cores and its parsers 26 to 32, while over seven cores idle.
+- **Sending takes 4.8 to 5.1 s**, where the target leaves about 4.2. A plain replace under the mixed load [took 4.0 to 4.2](where-the-time-goes.md). The sender's thread takes 2.9 CPU s of that. The builder's loops wait 4.4 s for cores and its parsers 26 to 32, while over seven cores idle.
   Giving bulk work three of those gained 0.4 s in one run, and broke the lookups' guard. I did not find out why less compiling gained nothing.
 - **A second follows the last byte**, against a limit of 0.3. In the two runs, the last chunks and the bitmaps took 0.1 s, and sorting and saving the new rows 0.3 to 0.5. The removed keys' files then took 0.11 to 0.15, and the rounds and the commit 0.25.
   In one of them, and in several other runs, 0.12 to 0.23 s passed between the saved run and its staging. I did not trace that.

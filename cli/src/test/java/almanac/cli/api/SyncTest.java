@@ -339,6 +339,20 @@ class SyncTest extends ApiContract {
         assertThat(rows()).containsExactly("a,4", "b,4");
     }
 
+    @Test
+    @KnownBug("try-late-1")
+    void fileThatWasReadWhileItsTableWasDroppedOverwritesNothingAfterARestore() {
+        loadAThenPublish(B);
+        long dropped = almanac.table(tenantName, "prices").drop().version();
+        failAfter("", () -> {});
+        almanac.table(tenantName, "prices").restore(dropped - 1);
+        replace("", C).ok();
+
+        var _ = sync(url(), "").once();
+
+        assertThat(rows()).containsExactly("a,3", "b,3");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void loadedFileFillsItsTableAgainAfterADrop(boolean isMadeEmpty) {
