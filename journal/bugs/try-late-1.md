@@ -1,7 +1,7 @@
 # A file that the sync read while its table was dropped erases the writes after a restore
 
 Names: try-late-1
-State: open
+State: fixed
 
 ## Who found it
 
@@ -14,13 +14,19 @@ With an `edit` token every such pass fails, so it takes no fault.
 
 ## Cause
 
-The cluster rightly says that the first pass saw another life of the table. But a restore brings the sync's note back with its last commit, so `Note.knowsNothingOf` is false, and `Delivery.bindBase` takes today's version as the base.
+The cluster rightly says that the first pass saw another life of the table. But a restore brings the sync's note back with its last commit, so the pass took the table for one that it knew, and took today's version as the base.
 
 ## Fix
 
-None was tried. One is to believe the cluster whenever the note has no base for those bytes, and the table was dropped after the note's last commit.
-Without that last condition, a source that goes back to earlier bytes within a day of a change of columns would be refused.
+A pass that finds no base for its bytes now believes the cluster if the history has a drop since the sync's last commit. Each commit's tag holds the version that its pass read, in the second half of its UUID, since nodes of 0.4.0 know a sync's tag by that form.
+A first try appended the version to the UUID, and the cluster then refused every upload.
+
+Without the look at the history, a source that goes back to earlier bytes within a day of a change of columns would be refused.
+
+## Cost
+
+If a source goes back to bytes of the last day, and the columns have changed since, the pass reads the history. Below level 7, any commit counts as such a change. If the history doesn't reach the last commit within 20,000 entries, the file is refused until the bytes change.
 
 ## Test
 
-`SyncTest.fileThatWasReadWhileItsTableWasDroppedOverwritesNothingAfterARestore` is expected to fail.
+`SyncTest.fileThatWasReadWhileItsTableWasDroppedOverwritesNothingAfterARestore` was expected to fail until the fix. `sourceMayGoBackToBytesFromBeforeADropOnceAnotherFileIsLoaded` checks the other side.

@@ -73,8 +73,7 @@ final class Delivery {
     /** Takes over the base of any earlier pass that read these bytes, and leaves it to the next in case this one fails. */
     void bindBase(Stamp stamp) {
         FirstReading first = new FirstReading(table, stamp);
-        // The question comes first, since to ask it is what leaves the answer for a later table.
-        boolean precedesTable = first.precedes(note.life()) && note.hasTable() && note.knowsNothingOf(stamp);
+        boolean precedesTable = first.precedesTableOf(note);
         if (refusedBase != null) {
             throw refusedBase;
         }

@@ -139,7 +139,7 @@ final class Feed {
                 note.keepSent(found.stamp());
                 return nothingNew();
             }
-            UploadResult result = delivery.send(found, found.stamp().newTag(address), tellsAge ? age : Duration.ZERO);
+            UploadResult result = delivery.send(found, note.newTag(found.stamp()), tellsAge ? age : Duration.ZERO);
             return ended(Result.UPLOADED, describe(result));
         } catch (RefusedException e) {
             if (isLasting(e)) {

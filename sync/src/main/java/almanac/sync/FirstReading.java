@@ -14,10 +14,29 @@ record FirstReading(Table table, Stamp stamp) {
     /** No sync's note starts with this, so a change from it is always refused. */
     private static final String NO_NOTE = "?";
 
-    private static final int MOST_COMMITS = 1000;
+    private static final int PAGE_COMMITS = 1000;
+    private static final int MOST_COMMITS = 20 * PAGE_COMMITS;
+
+    /** Ask even without a table, since that is what leaves the answer for a later one. */
+    boolean precedesTableOf(Note note) {
+        if (!sawAnother(note.life()) || !note.hasTable() || note.hasBaseOf(stamp)) {
+            return false;
+        }
+        // Unless a drop has followed the sync's last commit, these bytes have only come back since that commit.
+        Long committed = note.lastCommitAfter();
+        return committed == null || mayBeDroppedAfter(committed);
+    }
+
+    private boolean mayBeDroppedAfter(long version) {
+        return table.history(Paging.first(PAGE_COMMITS))
+                .all()
+                .limit(MOST_COMMITS)
+                .takeWhile(commit -> !commit.kind().equals("drop"))
+                .noneMatch(commit -> commit.version() <= version + 1);
+    }
 
     /** The request names the table's life, so the key tells whether the first pass that asked about these bytes saw another. */
-    boolean precedes(String life) {
+    private boolean sawAnother(String life) {
         try {
             table.noteSync(
                     NO_NOTE + life, NO_NOTE, WriteOptions.DEFAULT.idempotencyKey("sync-" + Digests.of(stamp.digest())));
@@ -33,7 +52,7 @@ record FirstReading(Table table, Stamp stamp) {
 
     /** The version at which the table was made empty. If an upload made it, no version is as old as the file, and 0 gets it refused. */
     long base() {
-        return table.history(Paging.first(MOST_COMMITS)).items().stream()
+        return table.history(Paging.first(PAGE_COMMITS)).items().stream()
                 .filter(commit -> commit.kind().equals("create"))
                 .mapToLong(HistoryEntry::version)
                 .findFirst()

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -75,6 +76,9 @@ final class Note {
 
     private final String life;
 
+    /** The table's version when this note was read, or that of its drop. */
+    private final long readAt;
+
     /** Those that this pass has found or noted. Any other is of a pass that may have seen the source later. */
     private final Set<Base> own = new HashSet<>();
 
@@ -88,7 +92,17 @@ final class Note {
     Note(Table table, String address) {
         this.table = table;
         this.address = address;
-        TableInfo info = infoOf(table);
+        TableInfo info = null;
+        long droppedAt = 0;
+        try {
+            info = table.info();
+        } catch (RefusedException refused) {
+            if (!refused.code().equals("table_not_found")) {
+                throw refused;
+            }
+            droppedAt = refused.problem().detail("dropped_at").asLong(0);
+        }
+        readAt = info == null ? droppedAt : info.version();
         hasTable = info != null;
         life = info == null ? "" : Long.toString(info.json().path("columns_tag").asLong(info.version()));
         text = info == null ? "" : info.syncNote();
@@ -136,9 +150,23 @@ final class Note {
                 noted -> noted.stream().filter(base -> !own.contains(base)).toList());
     }
 
-    /** Whether no sync has committed to the table, or noted these bytes. */
-    boolean knowsNothingOf(Stamp stamp) {
-        return content.head.lastCommit.isEmpty() && baseOf(Digests.of(stamp.digest()), content.bases) == null;
+    /** Never the same twice, so that files A, B and A are three uploads. The cluster knows a sync's tag by its UUID, so that holds the version. */
+    String newTag(Stamp stamp) {
+        return stamp.tag(new UUID(UUID.randomUUID().getMostSignificantBits(), readAt).toString(), address);
+    }
+
+    /** A version from just before a sync's last commit. It is 0 if the tag doesn't say, and null if no sync has committed. */
+    @Nullable
+    Long lastCommitAfter() {
+        if (content.head.lastCommit.isEmpty()) {
+            return null;
+        }
+        // Earlier releases wrote a wholly random UUID, whose second half is negative.
+        return Math.max(0, UUID.fromString(content.head.lastCommit).getLeastSignificantBits());
+    }
+
+    boolean hasBaseOf(Stamp stamp) {
+        return baseOf(Digests.of(stamp.digest()), content.bases) != null;
     }
 
     /**
@@ -205,16 +233,5 @@ final class Note {
         text = now.text;
         content = now.content;
         return true;
-    }
-
-    private static @Nullable TableInfo infoOf(Table table) {
-        try {
-            return table.info();
-        } catch (RefusedException refused) {
-            if (refused.code().equals("table_not_found")) {
-                return null;
-            }
-            throw refused;
-        }
     }
 }

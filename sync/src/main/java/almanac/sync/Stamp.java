@@ -1,7 +1,6 @@
 package almanac.sync;
 
 import java.util.List;
-import java.util.UUID;
 
 /**
  * What a source held. A table's tag is a random word, a digest of the source's address, and these two, with spaces between them.
@@ -30,11 +29,6 @@ record Stamp(String digest, String hint) {
         Stamp stamp =
                 words[3].matches(DIGEST) ? new Stamp("", words[2] + " " + words[3]) : new Stamp(words[2], words[3]);
         return words[1].equals(address) ? stamp : new Stamp(stamp.digest, "");
-    }
-
-    /** Never the same twice, so that files A, B and A are three uploads. */
-    String newTag(String address) {
-        return tag(UUID.randomUUID().toString(), address);
     }
 
     String tag(String firstWord, String address) {

@@ -340,7 +340,6 @@ class SyncTest extends ApiContract {
     }
 
     @Test
-    @KnownBug("try-late-1")
     void fileThatWasReadWhileItsTableWasDroppedOverwritesNothingAfterARestore() {
         loadAThenPublish(B);
         long dropped = almanac.table(tenantName, "prices").drop().version();
@@ -348,9 +347,19 @@ class SyncTest extends ApiContract {
         almanac.table(tenantName, "prices").restore(dropped - 1);
         replace("", C).ok();
 
-        var _ = sync(url(), "").once();
-
+        assertThat(pass(url())).isEqualTo(Result.FAILED);
         assertThat(rows()).containsExactly("a,3", "b,3");
+        publish(A + "\n");
+        assertNextPassLeaves("a,1", "b,1");
+    }
+
+    @Test
+    void sourceMayGoBackToBytesFromBeforeADropOnceAnotherFileIsLoaded() {
+        loadAThenPublish(B);
+        almanac.table(tenantName, "prices").drop();
+        assertThat(pass(url())).isEqualTo(Result.UPLOADED);
+        publish(A);
+        assertNextPassLeaves("a,1", "b,1");
     }
 
     @ParameterizedTest
