@@ -1,7 +1,7 @@
 # A reordered rerun beats a merge that has only fixed its base
 
 Names: rerun-overtakes-a-begun-merge
-State: open
+State: fixed from level 7
 
 ## Who found it
 
@@ -13,24 +13,24 @@ Only in a test. A `--from --merge` commits, and its reply is lost. A colleague c
 
 ## Cause
 
-Such a merge has its place in the order under its idempotency key, and no request lists those. It is what is left of [try-reruns-2](try-reruns-2.md).
+Such a merge has its place in the order under its idempotency key, and no request listed those. It is what is left of [try-reruns-2](try-reruns-2.md).
 
 ## Fix
 
-None yet. To give the rerun the first run's place would drop a job's fresh rows, as in [feed4-5](feed4-5.md). To refuse every such rerun would stop each scheduled merge after a lost reply. The cluster would have to tell whether any merge was begun since a given one.
+From level 7 the committer notes the last 20 merges that bound a key, among the table's outcomes. `GET T/uploads` shows them as `begun_merges`, and says which keys still have no outcome.
+The rerun exits with 8 if such a key of others follows the first run's, or if the list no longer reaches that run.
 
-A second model looked for that in what the cluster already tells, and built nothing. The order of openings is by the map's revisions, which other writes use up too, so a gap shows nothing. The list of recent uploads leaves out the request that fixes a base, and holds only 20.
-A count of the merges begun on each table would do, if the reply to that request told it and the run saved it. That needs a new stored field, and a new one in the reply.
+To give the rerun the first run's place would drop a job's fresh rows, as in [feed4-5](feed4-5.md). To refuse every such rerun would stop each scheduled merge after a lost reply.
+A second model found nothing that would do in what the cluster already told: other writes use up the map's revisions too, so a gap shows nothing. A bare count would not tell the job's own keys from a colleague's.
 
-A third model built a list instead, since a count would not tell the job's own keys from a colleague's. From level 7 the committer noted the last 20 merges that bound a key, among the table's outcomes. `GET T/uploads` told which had no outcome yet, and the rerun exited with 8 if one of others followed the first run's.
-That made the test below pass. But a rerun was also refused after a sequence with no waiting merge since its first run: a merge begun earlier, a refused merge, and a run of the job that printed nothing. That would stop a scheduled job for good, so the change was left out. Which of the three caused it is not known. The approach is still worth finishing.
+A third model built the list, but a job's own failed run then held up its next one, and it did not find why. A fourth did. A pipe fixes its base under two keys, one for a single request and one for parts, and the key that it doesn't use waits for ever.
+Ending that key by a request can fail, so the state folder now remembers it: a merge's record keeps the keys of its job's later runs, once their own records have ended.
 
 ## Cost
 
-None.
+A merge in one request stores up to 1 KB more as it opens, and the reply to `GET T/uploads` has a new field.
+After a lost reply, a job whose output differs needs `--restart` if a colleague has begun a merge and left it, or if 20 merges have been begun since.
 
 ## Test
 
-`RerunTest.aReorderedRerunDoesNotOvertakeAMergeThatHasOnlyFixedItsBase` is an expected failure.
-
-[The attempt](../../experiments/begun-merges/attempt.patch) applies to about 5afaed1c. Its own text calls the bug fixed, which it is not.
+`RerunTest.aReorderedRerunDoesNotOvertakeAMergeThatHasOnlyFixedItsBase` was an expected failure until the fix. `aReorderedRerunIsNotHeldUpByEarlierOrRefusedMergesOrItsOwnFailedRun` checks the other side, and fails without the remembered keys.

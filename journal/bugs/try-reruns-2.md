@@ -17,7 +17,7 @@ The command looked only at the history, which has no open uploads. It came with 
 
 ## Fix
 
-A merge of others that is open, being built or in review counts as a write. A merge that has only fixed its base [can't be seen](rerun-overtakes-a-begun-merge.md).
+A merge of others that is open, being built or in review counts as a write. A merge that has only fixed its base [was left for later](rerun-overtakes-a-begun-merge.md).
 
 ## Cost
 

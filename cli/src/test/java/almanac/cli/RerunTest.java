@@ -13,7 +13,6 @@ import almanac.client.Outcome;
 import almanac.client.Table;
 import almanac.client.Upload;
 import almanac.client.UploadOptions;
-import almanac.reference.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
@@ -225,15 +224,28 @@ class RerunTest {
     }
 
     @Test
-    @KnownBug("rerun-overtakes-a-begun-merge")
     void aReorderedRerunDoesNotOvertakeAMergeThatHasOnlyFixedItsBase() throws Exception {
         Table table = cluster.client().table("acme/only-begun");
         String command = loseReplyThenReorder(table);
         UploadOptions begun = table.beginMerge(UploadOptions.DEFAULT);
 
-        upload(command);
+        assertThat(upload(command).expect(Exit.OUTCOME_UNKNOWN).err()).contains("--restart");
         assertThat(table.merge(Csv.of("sku,note\nk1,later\n"), begun).supersededRows())
                 .isZero();
+    }
+
+    @Test
+    void aReorderedRerunIsNotHeldUpByEarlierOrRefusedMergesOrItsOwnFailedRun() throws Exception {
+        Table table = cluster.client().table("acme/not-held");
+        var _ = table.beginMerge(UploadOptions.DEFAULT);
+        String command = loseReplyThenReorder(table);
+        assertThat(Outcome.of(() -> table.merge(Csv.of("sku,note\nk1,later\n"), UploadOptions.DEFAULT.expectRows(9))))
+                .isInstanceOf(Outcome.Refused.class);
+        almanac.write("acme-not-held", "");
+        upload(command).expect(Exit.REFUSED);
+        almanac.write("acme-not-held", "sku,note\nk2,b\nk1,a\n");
+
+        assertThat(versionOf(command)).isEqualTo(2);
     }
 
     @ParameterizedTest

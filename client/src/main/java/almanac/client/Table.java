@@ -400,6 +400,11 @@ public final class Table {
                 transport.json(Call.get(path + "/uploads"), "uploads").required("uploads"), UploadSummary::new);
     }
 
+    /** The last merges that were begun in one request, newest first. A cluster below level 7 lists none. */
+    public List<BegunMerge> begunMerges() {
+        return Json.list(transport.json(Call.get(path + "/uploads"), "uploads").path("begun_merges"), BegunMerge::new);
+    }
+
     /** A handle on an earlier upload, to resume, watch or undo it. */
     public Upload upload(String id) {
         return upload(id, null, 1);

@@ -72,6 +72,7 @@ final class Bookmark {
                 version,
                 isOfFolder ? Boolean.FALSE : null,
                 null,
+                null,
                 null);
     }
 
@@ -164,7 +165,7 @@ final class Bookmark {
     /** Ends the records of other runs, so that no later one takes their keys. */
     void forget(List<Unsettled> runs) throws IOException {
         if (!runs.isEmpty()) {
-            save(uploads -> uploads.removeAll(runs));
+            save(uploads -> uploads.removeIf(other -> runs.stream().anyMatch(other::isOfRunOf)));
         }
     }
 
@@ -363,9 +364,7 @@ final class Bookmark {
     }
 
     private boolean isOwn(Unsettled other) {
-        return other.key().equals(upload.key())
-                && other.isOf(cluster.id())
-                && other.command().mayBe(upload.command());
+        return other.isOfRunOf(upload);
     }
 
     private List<Unsettled> save(UnsettledFile.Change change) throws IOException {

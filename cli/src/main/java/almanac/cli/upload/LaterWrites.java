@@ -1,6 +1,7 @@
 package almanac.cli.upload;
 
 import almanac.client.AlmanacClientException;
+import almanac.client.BegunMerge;
 import almanac.client.HistoryEntry;
 import almanac.client.OnClash;
 import almanac.client.Page;
@@ -9,6 +10,7 @@ import almanac.client.RefusedException;
 import almanac.client.Table;
 import almanac.client.Upload;
 import almanac.client.UploadOptions;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -62,6 +64,26 @@ record LaterWrites(Table table, FileOptions options) {
             return true;
         } catch (RefusedException refused) {
             return begunAt > 0 || !isOfNoTable(refused);
+        }
+    }
+
+    /**
+     * Whether a merge of others has fixed its base since the run did, and may still bring its file. Ask before {@link #areUnderWay}.
+     *
+     * @param ownKeys those of this command's runs
+     */
+    boolean areBegun(Unsettled run, List<String> ownKeys) {
+        long begunAt = Objects.requireNonNullElse(run.version(), 0L);
+        try {
+            List<BegunMerge> since = table.begunMerges().stream()
+                    .takeWhile(merge -> !merge.isUnder(run.key()) && merge.version() >= begunAt)
+                    .toList();
+            return since.size() >= BegunMerge.MOST_LISTED
+                    || since.stream()
+                            .anyMatch(merge ->
+                                    merge.isWaiting() && ownKeys.stream().noneMatch(merge::isUnder));
+        } catch (RefusedException refused) {
+            return !isOfNoTable(refused);
         }
     }
 

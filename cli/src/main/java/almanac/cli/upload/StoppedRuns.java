@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +46,11 @@ record StoppedRuns(Bookmark bookmark, LaterWrites laterWrites, Transfer pipe, bo
         }
         Set<String> own = new HashSet<>(opened == null ? List.of() : List.of(opened.id()));
         settled.forEach(each -> own.addAll(each.uploads));
+        List<String> ownKeys = Stream.concat(Stream.of(bookmark.upload()), runs.stream())
+                .flatMap(Unsettled::keysOfItsJob)
+                .toList();
         for (Settled each : settled) {
-            if ((overwrites || (each.mayBeSaved && merges())) && mayBeFollowed(each.run, own)) {
+            if ((overwrites || (each.mayBeSaved && merges())) && mayBeFollowed(each.run, own, ownKeys)) {
                 throw new Failure(
                         Exit.OUTCOME_UNKNOWN,
                         "the run of this command at " + each.run.begun()
@@ -72,9 +76,9 @@ record StoppedRuns(Bookmark bookmark, LaterWrites laterWrites, Transfer pipe, bo
         return bookmark.upload().command().kind() == Unsettled.Kind.MERGE;
     }
 
-    private boolean mayBeFollowed(Unsettled run, Set<String> own) {
+    private boolean mayBeFollowed(Unsettled run, Set<String> own, List<String> ownKeys) {
         return run.isOfAnotherLineThan(bookmark.cluster())
-                || (merges() && laterWrites.areUnderWay(own))
+                || (merges() && (laterWrites.areBegun(run, ownKeys) || laterWrites.areUnderWay(own)))
                 || laterWrites.follow(run, own);
     }
 

@@ -1,11 +1,13 @@
 package almanac.cli.upload;
 
+import almanac.client.BegunMerge;
 import almanac.client.ClusterInfo;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     True only for some pipes of release 0.4.0
  * @param isFollowed this user may have committed another upload since
  * @param hasNextRun that upload was a bare pipe like this one, or had ended this record while its run still lived
+ * @param endedKeys of the job's last merges whose records have ended since, newest first. The cluster may still wait for their files
  */
 record Unsettled(
         String key,
@@ -32,7 +35,8 @@ record Unsettled(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long version,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isOneRequest,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isFollowed,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasNextRun) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasNextRun,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> endedKeys) {
 
     enum Kind {
         REPLACE,
@@ -96,7 +100,35 @@ record Unsettled(
         return Boolean.TRUE.equals(version == null && content != null ? isFollowed : hasNextRun);
     }
 
+    /** This record, once the other has ended. */
+    Unsettled outliving(Unsettled ended) {
+        if (command.kind != Kind.MERGE || !command.mayBe(ended.command) || !command.hasOriginOf(ended.command)) {
+            return this;
+        }
+        List<String> keys = Stream.concat(Stream.of(ended.key), keysOfItsJob().skip(1))
+                .limit(BegunMerge.MOST_LISTED)
+                .toList();
+        return with(content, isFollowed, hasNextRun, keys);
+    }
+
+    /** Its own comes first. */
+    Stream<String> keysOfItsJob() {
+        return Stream.concat(Stream.of(key), endedKeys == null ? Stream.empty() : endedKeys.stream());
+    }
+
+    boolean isOfRunOf(Unsettled other) {
+        return key.equals(other.key) && isOf(other.cluster) && command.mayBe(other.command);
+    }
+
     private Unsettled with(@Nullable String digest, @Nullable Boolean followed, @Nullable Boolean nextRun) {
+        return with(digest, followed, nextRun, endedKeys);
+    }
+
+    private Unsettled with(
+            @Nullable String digest,
+            @Nullable Boolean followed,
+            @Nullable Boolean nextRun,
+            @Nullable List<String> ended) {
         return new Unsettled(
                 key,
                 cluster,
@@ -109,7 +141,8 @@ record Unsettled(
                 version,
                 isOneRequest,
                 followed,
-                nextRun);
+                nextRun,
+                ended);
     }
 
     /**

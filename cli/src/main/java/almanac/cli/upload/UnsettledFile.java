@@ -77,8 +77,14 @@ record UnsettledFile(Path path) {
         try (FileChannel turn =
                         FileChannel.open(Disk.createFolder(STATE.folder()).resolve("lock"), CREATE, WRITE);
                 FileLock _ = turn.lock()) {
-            List<Unsettled> uploads = new ArrayList<>(read());
+            List<Unsettled> before = read();
+            List<Unsettled> uploads = new ArrayList<>(before);
             change.applyTo(uploads);
+            for (Unsettled earlier : before) {
+                if (uploads.stream().noneMatch(earlier::isOfRunOf)) {
+                    uploads.replaceAll(other -> other.outliving(earlier));
+                }
+            }
             // Even an empty list is written first, since a deletion that isn't synced may be undone.
             Disk.replace(path, JsonMapper.shared().writeValueAsString(uploads), "rw-------");
             if (uploads.isEmpty()) {

@@ -9,12 +9,28 @@ import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.format.cells.Key;
 import almanac.format.snapshot.Table;
+import java.util.List;
 
-/** Enters in a draft what a tenant is told of an upload's end: its place among the recent ones, and the time of a refusal. */
+/** Enters in a draft what a tenant is told of an upload: its place among the begun merges and the recent ends, and the time of a refusal. */
 record UploadNews(Node node, Draft draft) {
     /** The draft must have read this one's outcome. */
     Key key() {
         return Remembered.keyOfRecent(draft.hash());
+    }
+
+    /** Its key has just been given a place in the order of uploads. */
+    void begun(Upload upload) {
+        if (!(upload.plan() instanceof UploadPlan.Merge) || upload.level() < Outcome.BegunMerges.LEVEL) {
+            return;
+        }
+        Key key = Remembered.keyOfBegunMerges(draft.hash());
+        draft.readOutcomes(List.of(key));
+        Remembered stored = draft.outcome(key);
+        Outcome.BegunMerges before = stored == null ? Outcome.BegunMerges.NONE : (Outcome.BegunMerges) stored.outcome();
+        draft.remember(
+                key,
+                new Remembered(before.and(new Outcome.BegunMerges.Item(
+                        upload.request().key(), draft.table().version()))));
     }
 
     /** A dry run is a read, and a digest that is offered in place of a file is only a question. */

@@ -125,6 +125,7 @@ final class UploadOperations {
                     new Remembered(
                             request,
                             new Outcome.Opened(asked.id(), baseFor(asked, earlier), false, upload.openedAt())));
+            news.begun(upload);
         }
         return opened;
     }

@@ -238,6 +238,30 @@ public sealed interface Outcome {
         }
     }
 
+    /**
+     * The last merges that have taken their place in the order under an idempotency key, newest first. Until its file comes, such a
+     * merge has no other record. Like {@link Recent}, this is stored under a key of its own.
+     */
+    @JsonTypeName("BegunMerges")
+    record BegunMerges(List<Item> merges) implements Outcome {
+        public static final BegunMerges NONE = new BegunMerges(List.of());
+        public static final int LEVEL = 7;
+
+        private static final int MOST = 20;
+
+        /**
+         * @param key as in its request
+         * @param version the table's at that moment
+         */
+        public record Item(byte[] key, long version) {}
+
+        public BegunMerges and(Item newest) {
+            return new BegunMerges(Stream.concat(Stream.of(newest), merges.stream())
+                    .limit(MOST)
+                    .toList());
+        }
+    }
+
     /** The outcomes of the first writes of an {@link Operation.EditEach}, and usually of all. The others are to be sent again. */
     @JsonTypeName("Each")
     record Each(List<Outcome> first) implements Outcome {}

@@ -49,6 +49,11 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
         return Key.of(hash, new byte[1]);
     }
 
+    /** Of the table's {@link Outcome.BegunMerges}. */
+    public static Key keyOfBegunMerges(KeyHash hash) {
+        return Key.of(hash, new byte[2]);
+    }
+
     public static @Nullable Remembered find(LayerReader layers, Table table, Key key) {
         Value value = layers.find(Run.layers(table.snapshot().outcomes()), List.of(key), ObjectStore.Lane.PROMPT)
                 .get(key);

@@ -26,10 +26,15 @@ public final class UploadList {
             Commit.@Nullable Action action,
             Outcome.@Nullable Ended end) {}
 
+    /** @param isWaiting its key has no outcome, so its file may still come */
+    public record Begun(Outcome.BegunMerges.Item merge, boolean isWaiting) {}
+
+    public record Lists(List<Listed> uploads, List<Begun> begunMerges) {}
+
     private UploadList() {}
 
     /** Newest first. A name that is no table may have some too, such as a refused first upload. The mirror must have passed a barrier. */
-    static List<Listed> of(Node node, TableName name, Charge charge) {
+    static Lists of(Node node, TableName name, Charge charge) {
         new History(node).chargeBase(name, charge);
         List<Listed> all = new ArrayList<>();
         Upload.of(node.catalog(), name)
@@ -71,7 +76,19 @@ public final class UploadList {
                                 .takeWhile(each -> each.millis() > open.millis())
                                 .count(),
                         open));
-        return sorted;
+        return new Lists(sorted, begunMerges(node, table));
+    }
+
+    private static List<Begun> begunMerges(Node node, Table table) {
+        if (!(find(node, table, Remembered.keyOfBegunMerges(table.hash())) instanceof Outcome.BegunMerges begun)) {
+            return List.of();
+        }
+        return begun.merges().stream()
+                .map(merge -> {
+                    Remembered bound = Remembered.find(node.layers(), table, Key.of(table.hash(), merge.key()));
+                    return new Begun(merge, bound != null && !bound.isFinal());
+                })
+                .toList();
     }
 
     private static @Nullable Outcome find(Node node, Table table, Key key) {

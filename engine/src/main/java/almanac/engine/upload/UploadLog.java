@@ -198,7 +198,7 @@ public final class UploadLog {
     }
 
     /** See {@link UploadList}. */
-    public List<UploadList.Listed> list(TableName table, Charge charge) {
+    public UploadList.Lists list(TableName table, Charge charge) {
         node.catalog().sync();
         inReview(table).forEach(this::endIfRefused);
         return UploadList.of(node, table, charge);

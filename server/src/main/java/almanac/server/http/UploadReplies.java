@@ -22,6 +22,7 @@ import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.FileChanges;
 import almanac.readers.csv.CutPlan;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -125,10 +126,10 @@ final class UploadReplies {
         return Reply.json(withEnd(reply, status.end()));
     }
 
-    static Reply list(List<UploadList.Listed> uploads, Tokens tokens) {
+    static Reply list(UploadList.Lists lists, Tokens tokens) {
         return Reply.json(fields(
                 "uploads",
-                uploads.stream()
+                lists.uploads().stream()
                         .map(each -> withEnd(
                                 fields(
                                         "upload",
@@ -142,6 +143,16 @@ final class UploadReplies {
                                         "token_name",
                                         tokens.nameOf(each.token())),
                                 each.end()))
+                        .toList(),
+                "begun_merges",
+                lists.begunMerges().stream()
+                        .map(each -> fields(
+                                "key_digest",
+                                HexFormat.of().formatHex(each.merge().key(), 0, Long.BYTES),
+                                "version",
+                                each.merge().version(),
+                                "waiting",
+                                each.isWaiting()))
                         .toList()));
     }
 
