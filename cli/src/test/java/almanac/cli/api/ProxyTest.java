@@ -72,6 +72,8 @@ class ProxyTest extends ApiContract {
             assertThat(overHttp10(nginx, table + "/export?version=1"))
                     .startsWith("HTTP/1.1 400")
                     .contains("invalid_request", "proxy_http_version");
+            assertThat(overHttp10(nginx, table + "/uploads/0123456789abcdef/export"))
+                    .contains("proxy_http_version");
             assertThat(overHttp10(nginx, table + "/rows/export")).contains("row_not_found");
         }
     }
@@ -93,6 +95,9 @@ class ProxyTest extends ApiContract {
 
             assertThat(export.statusCode()).isEqualTo(400);
             assertThat(export.body()).contains("invalid_request", "HTTP/1.1");
+            assertThat(preferringHttp2(haproxy, table + "/uploads/0123456789abcdef/export")
+                            .body())
+                    .contains("HTTP/1.1");
             assertThat(preferringHttp2(haproxy, table + "/rows/export").body()).contains("row_not_found");
         }
     }
