@@ -60,7 +60,7 @@ final class Whereabouts {
         CompletableFuture.delayedExecutor(ANSWER_SECONDS, TimeUnit.SECONDS).execute(() -> reply.cancel(true));
     }
 
-    /** A node that is busy or of an earlier release can't tell, nor can a proxy that turns the route down. */
+    /** A node that is busy can't tell, nor can a proxy that turns the route down. */
     private static boolean speaksAgainst(Response answer) {
         return answer.isSuccess()
                 ? !answer.json().path("in_hand").asBoolean(true)

@@ -117,7 +117,7 @@ public final class CompressingStore extends ForwardingStore implements ClosableO
         }
         ObjectRules.checkRange(name, offset, length);
         if ((compresses || isAlwaysPacked(name)) && length <= FEW_BYTES && store instanceof UnpackingStore nodes) {
-            // Reading the frames here tells a bad range from a damaged file, and works with an earlier release's node.
+            // Reading the frames here tells a bad range from a damaged file.
             return fetched.counting(nodes.getUnpacked(name, (int) offset, length, lane))
                     .exceptionallyCompose(
                             failure -> AlmanacException.unwrap(failure) instanceof IllegalArgumentException

@@ -44,8 +44,6 @@ import org.jspecify.annotations.Nullable;
 /** The one place that sets up connections between nodes, so that all of them authenticate and encrypt in the same way. */
 public final class PeerNetwork {
     private static final String SECRET_HEADER = "almanac-secret";
-    /** Release 0.1.0 checks no versions, so it must not find its secret in this one's calls. */
-    private static final String FIRST_SECRET_HEADER = "almanac-node-secret";
 
     private static final String ERA_HEADER = "almanac-era";
     private static final String MARKED_HEADER = "almanac-store-was-marked";
@@ -320,7 +318,7 @@ public final class PeerNetwork {
         if (meant != null && otherHosts.contains(meant.host())) {
             return false;
         }
-        if (!isSecret(request.getHeader(SECRET_HEADER)) && !isSecret(request.getHeader(FIRST_SECRET_HEADER))) {
+        if (!isSecret(request.getHeader(SECRET_HEADER))) {
             return false;
         }
         String callers = request.getHeader(Versions.HEADER);

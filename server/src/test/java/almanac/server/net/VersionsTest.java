@@ -11,8 +11,6 @@ import io.vertx.core.http.RequestOptions;
 import org.junit.jupiter.api.Test;
 
 class VersionsTest {
-    private static final String FIRST_RELEASES_HEADER = "almanac-node-secret";
-
     @Test
     void nodesOfDifferentReleasesTakeNoCallFromEachOther() {
         PeerNetwork network = new PeerNetwork("secret");
@@ -27,13 +25,9 @@ class VersionsTest {
                     .actualPort();
             HttpClient client = loop.createHttpClient();
             RequestOptions own = network.request(HttpMethod.GET, "127.0.0.1", port, "/");
-            RequestOptions first =
-                    new RequestOptions().setHost("127.0.0.1").setPort(port).putHeader(FIRST_RELEASES_HEADER, "secret");
 
-            assertThat(own.getHeaders().contains(FIRST_RELEASES_HEADER)).isFalse();
             assertThat(status(client, own)).isEqualTo(200);
             assertThat(network.otherReleases()).isEmpty();
-            assertThat(status(client, first)).isEqualTo(401);
             assertThat(status(client, own.putHeader(Versions.HEADER, "protocol 99, format 2")))
                     .isEqualTo(401);
             assertThat(network.otherReleases()).containsExactly("127.0.0.1");
