@@ -8,7 +8,7 @@ import almanac.client.UnavailableException;
 /** How a command ended. Scripts rely on the numbers. */
 public enum Exit {
     OK(0, "Done."),
-    FAILED(1, "Failed on this machine, or a check found a fault."),
+    FAILED(1, "Failed on this machine, a check found a fault, or an edit of `apply` was refused."),
     USAGE(2, "Wrong arguments."),
     NOT_FOUND(3, "No such row, table, tenant or upload."),
     CONFLICT(4, "Refused, because the table or the row is not as expected. Nothing was written."),

@@ -30,7 +30,7 @@ final class FileOptions {
             names = "--delete-column",
             paramLabel = "COLUMN",
             description =
-                    "With --merge: rows with true, t, yes, y or 1 in this column are taken out. It is not stored.")
+                    "With --merge: rows with true, t, yes, y, on or 1 in this column are taken out. It is not stored.")
     @Nullable
     String deleteColumn;
 
@@ -52,7 +52,8 @@ final class FileOptions {
     @Option(
             names = "--overwrite-edits",
             negatable = true,
-            description = "The file is the whole truth, and all earlier edits and merges end. By default they stay.")
+            description =
+                    "The file is the whole truth: all earlier edits end, and so do the merges that it contradicts. By default they stay.")
     @Nullable
     Boolean overwriteEdits;
 
