@@ -2,7 +2,9 @@ package almanac.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.server.disk.Rounds;
 import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -47,6 +49,20 @@ class LayersTest {
                         .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
                         .filter(use -> place(use.getTargetClass()) > place(use.getOriginClass()))
                         .map(Dependency::getDescription))
+                .isEmpty();
+    }
+
+    /** An executor's own schedule ends at its first failure, and its one-off tasks fail in silence. */
+    @Test
+    void nodesAndTheSyncRepeatWorkOnlyThroughRounds() {
+        String timers =
+                ".*\\.(scheduleWithFixedDelay|scheduleAtFixedRate|new\\w*Scheduled\\w*|ScheduledThreadPoolExecutor.<init>)|java.util.Timer\\..*";
+        assertThat(CLASSES.stream()
+                        .filter(type -> type.getName().matches("almanac\\.(server|sync)\\..*")
+                                && !type.getName().startsWith(Rounds.class.getName()))
+                        .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
+                        .filter(use -> (use.getTargetOwner().getName() + "." + use.getName()).matches(timers))
+                        .map(JavaAccess::getDescription))
                 .isEmpty();
     }
 

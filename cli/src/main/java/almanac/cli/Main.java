@@ -157,6 +157,10 @@ public final class Main implements Runnable {
             exit = commands.execute(Arguments.exact(arguments));
         } catch (Failure garbled) {
             exit = report(garbled, json);
+        } catch (Error error) {
+            // Other threads would keep a sync or a following backup alive, with its work stopped.
+            error.printStackTrace();
+            exit = Exit.FAILED.code();
         }
         System.exit(afterOutput(exit));
     }

@@ -212,7 +212,7 @@ public final class Engine {
 
     /** Any thread. */
     public void start() {
-        node.scheduler().start("start", () -> {
+        node.scheduler().startVital("start", () -> {
             node.members().start(fitness, id -> Draining.includes(node.catalog(), id));
             new TokenExpiry(node, tokens).start();
             tokens.start();

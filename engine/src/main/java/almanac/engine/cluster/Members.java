@@ -140,7 +140,7 @@ public final class Members {
         });
         stalls.answerOthers();
         // In a cold start, pings would only take processor time from the pointer service.
-        scheduler.start("watch", () -> {
+        scheduler.startVital("watch", () -> {
             while (!self.hasStarted()) {
                 scheduler.sleep(20);
             }
@@ -405,7 +405,7 @@ public final class Members {
         with(Role.BUILD).forEach(node -> pauses.put(node, 400L));
         pauses.forEach((node, pause) -> {
             if (watched.add(node)) {
-                scheduler.start("watch", () -> watchWhileMember(node, pause));
+                scheduler.startVital("watch", () -> watchWhileMember(node, pause));
             }
         });
     }

@@ -117,7 +117,7 @@ final class Partition {
             if (!joinsEarlier(waiting, charge)) {
                 admit(waiting, charge, bytes);
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             waiting.outcome().completeExceptionally(e);
         }
         return outcome;
@@ -193,7 +193,7 @@ final class Partition {
                         return true;
                     });
                     start(waiting);
-                } catch (AlmanacException e) {
+                } catch (RuntimeException | Error e) {
                     waiting.outcome().completeExceptionally(e);
                 }
             });

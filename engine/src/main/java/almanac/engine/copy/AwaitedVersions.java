@@ -74,7 +74,7 @@ public final class AwaitedVersions {
         enqueue(waiter);
         if (!isTimed) {
             isTimed = true;
-            scheduler.start("end waits for versions", this::endOverdue);
+            scheduler.startVital("end waits for versions", this::endOverdue);
         }
         return waiter.ended;
     }

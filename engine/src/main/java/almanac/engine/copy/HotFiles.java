@@ -3,6 +3,7 @@ package almanac.engine.copy;
 import almanac.engine.port.FileMemory;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.Residence;
+import almanac.engine.task.Tasks;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -70,7 +71,7 @@ final class HotFiles {
     }
 
     void start() {
-        scheduler.start("hold busy tables", () -> {
+        Tasks.repeat(scheduler, "hold busy tables", Heat.ROUND_MILLIS, () -> {
             for (long round = 0; ; round++) {
                 boolean isTallied = round % (1 + copies.size() / TALLIED_PER_ROUND) == 0;
                 long endMillis = scheduler.monotonicMillis() + Heat.ROUND_MILLIS;
@@ -88,6 +89,7 @@ final class HotFiles {
                     }
                     return isTallied ? Tally.of(copies) : tally;
                 });
+                scheduler.troubles().ended("hold busy tables", "");
                 counts.endRound();
             }
         });

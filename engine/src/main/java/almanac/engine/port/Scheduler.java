@@ -28,6 +28,18 @@ public interface Scheduler {
     /** False in a task of another of the node's schedulers. */
     boolean isCurrent();
 
+    /** Guards state that belongs to this scheduler's tasks. */
+    default void requireCurrent() {
+        if (!isCurrent()) {
+            throw new IllegalStateException("A task has reached for the state of another scheduler");
+        }
+    }
+
+    /** Starts a task that the node can't do without, and that can't be begun again. If it fails, the node's process ends. */
+    default void startVital(String name, Runnable task) {
+        start(name, task);
+    }
+
     /** Does work in a task of this scheduler, which is the caller's own if that is one. Any task. */
     default <T> T call(Supplier<T> work) {
         return isCurrent() ? work.get() : await(spawn(work));

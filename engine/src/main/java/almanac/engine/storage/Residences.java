@@ -3,6 +3,7 @@ package almanac.engine.storage;
 import almanac.engine.port.FileMemory;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Signal;
+import almanac.engine.task.Tasks;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -30,8 +31,9 @@ public final class Residences {
     }
 
     public void start() {
-        scheduler.start("read files into memory", () -> {
+        Tasks.repeat(scheduler, "read files into memory", ROUND_MILLIS, () -> {
             while (true) {
+                scheduler.troubles().ended("read files into memory", "");
                 if (memory.isScarce() && unread.size() < open.size()) {
                     open.forEach(this::markUnread);
                 }

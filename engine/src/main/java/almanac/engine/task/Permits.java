@@ -18,7 +18,7 @@ public final class Permits {
     }
 
     public <T> T with(Supplier<T> work) {
-        assert scheduler.isCurrent();
+        scheduler.requireCurrent();
         if (free > 0) {
             free--;
         } else {

@@ -28,7 +28,7 @@ public final class Signal {
 
     /** Waits until the condition holds or the time is up, and returns whether it holds. */
     public boolean awaitUntil(Scheduler scheduler, BooleanSupplier condition, long millis) {
-        assert scheduler.isCurrent();
+        scheduler.requireCurrent();
         long deadline = scheduler.monotonicMillis() + millis;
         while (!condition.getAsBoolean()) {
             long left = deadline - scheduler.monotonicMillis();

@@ -23,7 +23,7 @@ public final class Tasks {
 
     /** Does the work for each index below {@code count}, some at a time. After a failure it drains, then throws it. */
     public static void forEach(Scheduler scheduler, int count, int parallelism, IntConsumer work) {
-        assert scheduler.isCurrent();
+        scheduler.requireCurrent();
         int[] next = {0};
         List<Throwable> failures = new ArrayList<>();
         Supplier<Boolean> worker = () -> {

@@ -1,5 +1,6 @@
 package almanac.server.backup;
 
+import almanac.server.disk.Rounds;
 import almanac.server.s3.Bucket;
 import java.io.Closeable;
 import java.io.IOException;
@@ -33,8 +34,7 @@ final class BucketLock implements Closeable {
 
     private final Bucket bucket;
     private final String writer = UUID.randomUUID().toString();
-    private final ScheduledThreadPoolExecutor renewals = new ScheduledThreadPoolExecutor(
-            2, Thread.ofPlatform().name("bucket-lock").daemon().factory());
+    private final ScheduledThreadPoolExecutor renewals = Rounds.timer("bucket-lock", 2);
 
     /** Those that were taken since the last release. For the thread that takes and releases. */
     private final List<Lease> leases = new ArrayList<>();

@@ -2,9 +2,9 @@ package almanac.server.backup;
 
 import almanac.engine.catalog.Hold;
 import almanac.engine.task.Tasks;
+import almanac.server.disk.Rounds;
 import almanac.server.node.OperatorMap;
 import java.util.UUID;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -18,8 +18,7 @@ final class CleanerHold implements AutoCloseable {
     private final OperatorMap map;
     private final String name = UUID.randomUUID().toString();
     private final Hold hold = new Hold(System.currentTimeMillis());
-    private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("hold").daemon().factory());
+    private final ScheduledExecutorService renewals = Rounds.timer("hold");
 
     private long renewedAtNanos = System.nanoTime();
     private boolean unbroken = true;
@@ -27,8 +26,7 @@ final class CleanerHold implements AutoCloseable {
     CleanerHold(OperatorMap map) {
         this.map = map;
         renew();
-        var _ = renewals.scheduleWithFixedDelay(
-                () -> Tasks.attempt("renew the hold", this::renew), RENEW_SECONDS, RENEW_SECONDS, TimeUnit.SECONDS);
+        var _ = Rounds.repeat(renewals, "renew the hold", 1000 * RENEW_SECONDS, this::renew);
     }
 
     /** Whether it has surely been in place throughout, so that a missing file can't be the cleaner's doing. */

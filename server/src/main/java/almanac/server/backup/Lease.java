@@ -2,12 +2,14 @@ package almanac.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.server.disk.Rounds;
 import almanac.server.s3.Bucket;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,29 +26,29 @@ final class Lease {
     private final Bucket bucket;
     private final String name;
     private final String writer;
-    private final ScheduledExecutorService renewals;
+
     private final Object renewing = new Object();
     private long renewedAtNanos = System.nanoTime();
-    private boolean isLost;
+    private final CompletableFuture<Boolean> lost = new CompletableFuture<>();
 
-    private Lease(Bucket bucket, String name, String writer, ScheduledExecutorService renewals) {
+    private Lease(Bucket bucket, String name, String writer) {
         this.bucket = bucket;
         this.name = name;
         this.writer = writer;
-        this.renewals = renewals;
     }
 
     /** Throws if the file is no longer as it was found, where the server heeds conditions. */
     static Lease take(
             Bucket bucket, String name, Optional<Bucket.Text> found, String writer, ScheduledExecutorService renewals)
             throws IOException {
-        Lease lease = new Lease(bucket, name, writer, renewals);
+        Lease lease = new Lease(bucket, name, writer);
         // A write that was sent twice is refused for its own effect.
         if (!lease.write(found)
                 && bucket.readText(name).filter(file -> isBy(writer, file)).isEmpty()) {
             throw BackupFolder.busy(bucket.locate(""));
         }
-        lease.renewLater();
+        Future<?> rounds = Rounds.repeat(renewals, "renew the lock", 1000 * RENEW_SECONDS, lease::renew);
+        var _ = lease.lost.thenRun(() -> rounds.cancel(false));
         return lease;
     }
 
@@ -71,12 +73,6 @@ final class Lease {
         }
     }
 
-    private void renewLater() {
-        if (isRunning()) {
-            var _ = renewals.schedule(this::renew, RENEW_SECONDS, TimeUnit.SECONDS);
-        }
-    }
-
     private void renew() {
         synchronized (renewing) {
             try {
@@ -90,7 +86,6 @@ final class Lease {
                 LOG.debug("the lock was not renewed", e);
             }
         }
-        renewLater();
     }
 
     /** Empty unless it holds. */
@@ -107,8 +102,10 @@ final class Lease {
     }
 
     private synchronized boolean isRunning() {
-        isLost |= System.nanoTime() - renewedAtNanos >= STILL.toNanos();
-        return !isLost;
+        if (System.nanoTime() - renewedAtNanos >= STILL.toNanos()) {
+            lose();
+        }
+        return !lost.isDone();
     }
 
     private synchronized void renewedAt(long startNanos) {
@@ -118,6 +115,6 @@ final class Lease {
     }
 
     private synchronized void lose() {
-        isLost = true;
+        lost.complete(true);
     }
 }

@@ -8,14 +8,13 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore;
 import almanac.engine.port.Troubles;
+import almanac.server.disk.Rounds;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,8 +33,7 @@ public final class Roster implements AutoCloseable {
 
     private final ClusterConfig atStart;
     private final String self;
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("roster").daemon().factory());
+    private final ScheduledExecutorService thread = Rounds.timer("roster");
     private volatile ClusterConfig file;
     private volatile ClusterConfig current;
     private volatile @Nullable Membership glimpsed;
@@ -137,11 +135,8 @@ public final class Roster implements AutoCloseable {
     /** The listener is told of each change of {@link #current}, and must not block. */
     public synchronized void follow(Troubles troubles, Consumer<ClusterConfig> listener) {
         this.listener = listener;
-        Runnable round = () -> {
-            troubles.attempt("read cluster.json", this::reread);
-            troubles.attempt("save the members", this::save);
-        };
-        var _ = thread.scheduleWithFixedDelay(round, 1, 1, TimeUnit.SECONDS);
+        var _ = Rounds.repeat(thread, troubles, "read cluster.json", 1000, 1000, this::reread);
+        var _ = Rounds.repeat(thread, troubles, "save the members", 1000, 1000, this::save);
     }
 
     /** The listener is told at once, and of each change before {@link #secretsDigest} shows it. */
@@ -160,8 +155,7 @@ public final class Roster implements AutoCloseable {
                 LOG.info("The admin token or the cluster's secret has changed");
             }
         };
-        var _ = thread.scheduleWithFixedDelay(
-                () -> troubles.attempt("read the secrets", reread), 1, 1, TimeUnit.SECONDS);
+        var _ = Rounds.repeat(thread, troubles, "read the secrets", 1000, 1000, reread);
     }
 
     public String secretsDigest() {

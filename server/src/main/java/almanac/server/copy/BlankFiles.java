@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.engine.port.Troubles;
 import almanac.server.disk.Disk;
+import almanac.server.disk.Rounds;
 import almanac.server.disk.Threads;
 import almanac.server.store.Trash;
 import com.sun.management.OperatingSystemMXBean;
@@ -21,8 +22,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -72,12 +71,13 @@ final class BlankFiles {
         FileStore disk = Files.getFileStore(folder);
         FreeMemory memory = new FreeMemory(Path.of("/"));
         BlankFiles blanks = new BlankFiles(folder, trash, mapped, () -> freeShare(disk, memory), LEAST_BYTES);
-        Executors.newSingleThreadScheduledExecutor(Threads.yielding("copy-blanks"))
-                .scheduleWithFixedDelay(
-                        () -> troubles.attempt("keep blank files", blanks::look),
-                        LOOK_MILLIS,
-                        LOOK_MILLIS,
-                        TimeUnit.MILLISECONDS);
+        var _ = Rounds.repeat(
+                Rounds.timer(1, Threads.yielding("copy-blanks")),
+                troubles,
+                "keep blank files",
+                LOOK_MILLIS,
+                LOOK_MILLIS,
+                blanks::look);
     }
 
     /** Nobody else may discard it, since it may still be written to. */

@@ -22,6 +22,7 @@ import almanac.server.compress.Unpacker;
 import almanac.server.copy.Mappings.Offer;
 import almanac.server.disk.ObjectRules;
 import almanac.server.disk.PageCache;
+import almanac.server.disk.Rounds;
 import almanac.server.disk.Threads;
 import almanac.server.store.Neighbours;
 import almanac.server.store.Trash;
@@ -37,7 +38,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -99,8 +99,7 @@ public final class CopyFolder implements MappedFiles {
 
     private final Mappings mappings;
     private final Offers offers;
-    private final ScheduledExecutorService upkeep = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("copy-upkeep").factory());
+    private final ScheduledExecutorService upkeep = Rounds.timer("copy-upkeep");
 
     private final BackgroundDisk background = new BackgroundDisk();
 
@@ -130,8 +129,8 @@ public final class CopyFolder implements MappedFiles {
             disk.keepBlanksFor(mappings, folder, troubles);
         } else {
             FreeMemory free = new FreeMemory(Path.of("/"));
-            Runnable look = () -> troubles.attempt("read the free memory", () -> noteMemory(free));
-            upkeep.scheduleWithFixedDelay(look, 0, MEMORY_LOOK_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = Rounds.repeat(
+                    upkeep, troubles, "read the free memory", 0, MEMORY_LOOK_MILLIS, () -> noteMemory(free));
         }
     }
 
@@ -165,7 +164,7 @@ public final class CopyFolder implements MappedFiles {
         this.downloads = new FairPool(threads, Threads.yielding("copy-download"));
         this.keyedDownloads = new FairPool(threads, Threads.yielding("copy-keyed"));
         this.runDownloads = new FairPool(threads, Threads.bulk("copy-runs"));
-        upkeep.scheduleWithFixedDelay(packed::dropOld, 1, 1, TimeUnit.SECONDS);
+        var _ = Rounds.repeat(upkeep, "drop packed files", 1000, packed::dropOld);
     }
 
     private static long reserveBytes(Path folder) throws IOException {

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.format.bytes.Address;
 import almanac.server.disk.Disk;
+import almanac.server.disk.Rounds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -21,9 +22,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +42,7 @@ final class SpillFile {
     private final Path path;
     private final CopyDisk disk;
     private final long collectEveryMillis;
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("copy-spill").factory());
+    private final ScheduledExecutorService thread = Rounds.timer("copy-spill");
     private final Map<Long, Deque<Slot>> freeBySize = new HashMap<>();
 
     /** What is left of the last mapping. It takes no room on the disk until it is written. */
@@ -101,8 +99,7 @@ final class SpillFile {
                     FileChannel.open(path, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE),
                     0,
                     MemorySegment.NULL);
-            var _ = thread.scheduleWithFixedDelay(
-                    this::collect, collectEveryMillis, collectEveryMillis, TimeUnit.MILLISECONDS);
+            var _ = Rounds.repeat(thread, "collect spilled files", collectEveryMillis, this::collect);
         }
         FileChannel file = rest.file();
         long position = rest.position() + rest.bytes().byteSize();

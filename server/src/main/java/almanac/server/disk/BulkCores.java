@@ -8,8 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 
@@ -76,9 +75,9 @@ public final class BulkCores {
                 LoggerFactory.getLogger(BulkCores.class).debug("The bulk threads stay on their cores", e);
             }
         };
-        var _ = Executors.newSingleThreadScheduledExecutor(
-                        Thread.ofPlatform().daemon().name("bulk-cores").factory())
-                .scheduleWithFixedDelay(look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+        ScheduledExecutorService timer = Rounds.timer("bulk-cores");
+        timer.execute(look);
+        var _ = Rounds.repeat(timer, "choose the bulk cores", LOOK_MILLIS, look);
     }
 
     /** Makes the calling thread a bulk thread for the rest of its life. It must not be a virtual one. */

@@ -1,6 +1,7 @@
 package almanac.server.http;
 
 import almanac.engine.admit.Budget;
+import almanac.server.disk.Rounds;
 import almanac.server.net.IdleConnections;
 import almanac.server.net.PeerNetwork;
 import io.netty.channel.ChannelDuplexHandler;
@@ -30,8 +31,6 @@ import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.impl.tcp.NetServerImpl;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * its reply. One that waits for the node stays open. It also tells the {@link Backlog} of pipelined requests.
  */
 final class Http1Guard extends ChannelDuplexHandler {
-    private final ScheduledFuture<?> idleCheck;
+    private final java.util.concurrent.Future<?> idleCheck;
     private final Backlog backlog;
 
     /** The sizes of the requests that wait behind the one in hand. Vert.x decodes all that one read brings. */
@@ -61,9 +60,8 @@ final class Http1Guard extends ChannelDuplexHandler {
 
     private Http1Guard(ChannelPipeline pipeline, long idleMillis, Budget budget) {
         backlog = new Backlog(pipeline.channel(), budget, idleMillis);
-        idleCheck = pipeline.channel()
-                .eventLoop()
-                .scheduleWithFixedDelay(() -> closeIfIdle(pipeline), idleMillis, idleMillis, TimeUnit.MILLISECONDS);
+        idleCheck = Rounds.repeat(
+                pipeline.channel().eventLoop(), "close an idle connection", idleMillis, () -> closeIfIdle(pipeline));
         pipeline.channel().closeFuture().addListener(_ -> idleCheck.cancel(false));
     }
 

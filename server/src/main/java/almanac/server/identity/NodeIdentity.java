@@ -13,6 +13,7 @@ import almanac.engine.port.PointerStore;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.Troubles;
 import almanac.server.config.NodeConfig;
+import almanac.server.disk.Rounds;
 import almanac.server.net.PeerNetwork;
 import almanac.server.net.Versions;
 import almanac.server.store.StoreService;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -61,8 +61,7 @@ public final class NodeIdentity implements AutoCloseable {
     private final VettedMap map;
     private final @Nullable Member member;
     private final @Nullable Admission admission;
-    private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
-            4, Thread.ofPlatform().name("identity").daemon().factory());
+    private final ScheduledExecutorService threads = Rounds.timer("identity", 4);
 
     private final AtomicBoolean isSaving = new AtomicBoolean();
 
@@ -96,11 +95,13 @@ public final class NodeIdentity implements AutoCloseable {
         Troubles troubles = node.scheduler().troubles();
         if (admission != null && store != null) {
             atStop = () -> admission.stampLast(node.catalog(), store);
-            var _ = threads.scheduleWithFixedDelay(
-                    () -> troubles.attempt("settle the store's folder", () -> admission.advance(node, store)),
+            var _ = Rounds.repeat(
+                    threads,
+                    troubles,
+                    "settle the store's folder",
                     0,
                     SETTLE_MILLIS,
-                    MILLISECONDS);
+                    () -> admission.advance(node, store));
         }
         node.catalog().onChange(key -> {
             if (key.equals(Level.FAMILY.prefix())) {
@@ -111,8 +112,7 @@ public final class NodeIdentity implements AutoCloseable {
         });
         witness.onChange(() -> saveSoon(troubles));
         saveSoon(troubles);
-        var _ = threads.scheduleWithFixedDelay(
-                () -> troubles.attempt("check the identity", this::review), 0, REVIEW_MILLIS, MILLISECONDS);
+        var _ = Rounds.repeat(threads, troubles, "check the identity", 0, REVIEW_MILLIS, this::review);
     }
 
     public PointerStore pointers() {

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toCollection;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
+import almanac.server.disk.Rounds;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -21,9 +22,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -51,8 +50,7 @@ public final class IdleConnections implements AutoCloseable {
     }
 
     private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("idle-connections").factory());
+    private final ScheduledExecutorService timer = Rounds.timer("idle-connections");
     private final Charge charge;
     private final Budget budget;
     private volatile long sweeps;
@@ -62,7 +60,7 @@ public final class IdleConnections implements AutoCloseable {
     public IdleConnections(Budget budget) {
         charge = budget.open("(connections)");
         this.budget = budget;
-        timer.scheduleWithFixedDelay(this::sweep, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = Rounds.repeat(timer, "sweep the connections", SWEEP_MILLIS, this::sweep);
     }
 
     /** {@code isIdle} is asked on another thread, where it may be out of date, and again on the channel's before it is closed. */

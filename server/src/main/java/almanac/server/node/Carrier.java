@@ -3,13 +3,16 @@ package almanac.server.node;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -18,8 +21,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The JDK has no public way to do this. Without the options that open {@code java.lang} and export {@code jdk.internal.vm}, or on a
  * release that has changed them, the threads share the JDK's own pool or are never pinned. That is slower and as safe.
+ *
+ * @param cpuNanos the carrier's processor time, or the clock if it is shared
  */
-record Carrier(ThreadFactory virtualThreads, boolean isOwn) {
+record Carrier(String name, ThreadFactory virtualThreads, boolean isOwn, LongSupplier cpuNanos) {
     private static final MethodHandle PIN = ofContinuation("pin");
     private static final MethodHandle UNPIN = ofContinuation("unpin");
 
@@ -34,11 +39,17 @@ record Carrier(ThreadFactory virtualThreads, boolean isOwn) {
                     TimeUnit.SECONDS,
                     new LinkedTransferQueue<>(),
                     Thread.ofPlatform().daemon().name(name).factory());
-            carrier.prestartCoreThread();
-            return new Carrier(((Thread.Builder) builder.newInstance(carrier)).factory(), true);
+            long id = CompletableFuture.supplyAsync(Thread::currentThread, carrier)
+                    .join()
+                    .threadId();
+            return new Carrier(
+                    name,
+                    ((Thread.Builder) builder.newInstance(carrier)).factory(),
+                    true,
+                    () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(id));
         } catch (ReflectiveOperationException | InaccessibleObjectException e) {
             LoggerFactory.getLogger(Carrier.class).debug("The engine's tasks share the JDK's carrier threads", e);
-            return new Carrier(Thread.ofVirtual().factory(), false);
+            return new Carrier(name, Thread.ofVirtual().factory(), false, System::nanoTime);
         }
     }
 

@@ -3,9 +3,9 @@ package almanac.server.node;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import almanac.server.disk.Rounds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
@@ -29,15 +28,14 @@ final class DiskDelay implements AutoCloseable {
 
     private final List<Path> folders;
     private final Map<Object, FileChannel> probesByDevice = new HashMap<>();
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("disk-delay").factory());
+    private final ScheduledExecutorService thread = Rounds.timer("disk-delay");
 
     private volatile long lastNanos;
     private volatile @Nullable Long begunAtNanos;
 
     DiskDelay(List<Path> folders) {
         this.folders = folders;
-        var _ = thread.scheduleWithFixedDelay(this::measure, PAUSE_MILLIS, PAUSE_MILLIS, MILLISECONDS);
+        var _ = Rounds.repeat(thread, "time the disks", PAUSE_MILLIS, this::measure);
     }
 
     /** Of the last round, or of the present one if that has taken longer. Any thread. */
@@ -63,9 +61,10 @@ final class DiskDelay implements AutoCloseable {
             }
         } catch (IOException _) {
             // A disk that fails is not slow, and the FolderWatch reports it.
+        } finally {
+            lastNanos = System.nanoTime() - begun;
+            begunAtNanos = null;
         }
-        lastNanos = System.nanoTime() - begun;
-        begunAtNanos = null;
     }
 
     @Override

@@ -4,16 +4,15 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import almanac.engine.port.Troubles;
 import almanac.server.disk.Disk;
+import almanac.server.disk.Rounds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -47,8 +46,7 @@ final class FolderWatch implements AutoCloseable {
     private final List<Folder> folders;
     private final LongSupplier clockMillis;
     private final Troubles troubles;
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("folder-watch").factory());
+    private final ScheduledExecutorService thread = Rounds.timer("folder-watch");
     private volatile int failures = FAILURES_TO_BREAK;
     private volatile int durableFailures;
     private volatile @Nullable Probe underWay;
@@ -58,7 +56,13 @@ final class FolderWatch implements AutoCloseable {
         this.clockMillis = clockMillis;
         this.folders = folders;
         this.troubles = troubles;
-        thread.execute(this::round);
+        Rounds.repeat(
+                thread,
+                troubles,
+                "watch the folders",
+                0,
+                () -> failures > 0 ? FAILING_PAUSE_MILLIS : SOUND_PAUSE_MILLIS,
+                this::round);
     }
 
     /** A full disk counts as sound. Disks tend to fill together, and must still be read from and cleared. */
@@ -120,7 +124,6 @@ final class FolderWatch implements AutoCloseable {
         } catch (IOException e) {
             troubles.failed("open files", "", e);
         }
-        thread.schedule(this::round, broken ? FAILING_PAUSE_MILLIS : SOUND_PAUSE_MILLIS, MILLISECONDS);
     }
 
     private void warnIfBroken(Folder folder, IOException failure) {

@@ -1,6 +1,7 @@
 package almanac.server.node;
 
 import almanac.server.copy.RamDisk;
+import almanac.server.disk.Rounds;
 import almanac.server.disk.Threads;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
@@ -11,8 +12,6 @@ import java.lang.management.MemoryUsage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -47,8 +46,7 @@ public final class HeapPages {
             HeapPages pages = new HeapPages(file, threads.getTotalThreadAllocatedBytes());
             Runnable look = () ->
                     pages.look(threads.getTotalThreadAllocatedBytes(), memory.getHeapMemoryUsage(), HeapGoal.now());
-            var _ = Executors.newSingleThreadScheduledExecutor(Threads.bulk("heap-pages"))
-                    .scheduleWithFixedDelay(look, LOOK_MILLIS, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = Rounds.repeat(Rounds.timer(1, Threads.bulk("heap-pages")), "touch the heap", LOOK_MILLIS, look);
         });
     }
 

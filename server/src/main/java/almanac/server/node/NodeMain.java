@@ -28,10 +28,13 @@ public final class NodeMain {
     /** A thread waits this long for its line, and none does while the log is behind. */
     private static final Duration LOG_PATIENCE = Duration.ofMillis(500);
 
+    private static volatile boolean isStopping;
+
     private NodeMain() {}
 
     public static void main(String[] arguments) {
         System.setErr(new PrintStream(new LogOutput(System.err, LOG_PATIENCE), true, System.err.charset()));
+        haltOnUncaughtErrors();
         Addresses.shortenJavasCaches();
         TimeSlices.shorten();
         HeapGoal.follow();
@@ -56,6 +59,7 @@ public final class NodeMain {
             }
             Ports.requireFree(node);
             RunningNode running = RunningNode.start(cluster, node.id());
+            running.onWedged(wedge -> halt("its work is stuck", wedge));
             boolean isAllBulk = node.roles().equals(List.of(Role.BUILD));
             BulkCores.start(isAllBulk);
             if (!isAllBulk) {
@@ -68,7 +72,28 @@ public final class NodeMain {
         }
     }
 
+    /** The node would look well without that thread's work. A stop goes on, since it ends threads in any order. */
+    static void haltOnUncaughtErrors() {
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
+            if (isStopping) {
+                LOG.warn("The thread {} failed during the stop", thread.getName(), failure);
+            } else {
+                halt("the thread " + thread.getName() + " has failed", failure);
+            }
+        });
+    }
+
+    /** As in a crash, since a planned stop may need what is broken. */
+    private static void halt(String reason, Throwable failure) {
+        try {
+            LOG.error("The node exits, since {}", reason, failure);
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
     private static void close(AutoCloseable running) {
+        isStopping = true;
         try {
             running.close();
         } catch (Exception e) {

@@ -9,8 +9,8 @@ import almanac.engine.catalog.Membership;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore;
-import almanac.engine.task.Tasks;
 import almanac.server.config.ClusterConfig;
+import almanac.server.disk.Rounds;
 import almanac.server.identity.Rebuff;
 import almanac.server.net.PeerNetwork;
 import almanac.server.pointer.RemotePointerStore;
@@ -19,9 +19,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +29,7 @@ public final class OperatorMap implements AutoCloseable {
     private final PeerNetwork network;
     private final RemotePointerStore store;
     private final SortedMap<String, byte[]> values = new TreeMap<>();
-    private final ScheduledExecutorService follower = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("members").daemon().factory());
+    private final ScheduledExecutorService follower = Rounds.timer("members");
     private long revision;
 
     /** With the members, since all of the file's nodes may leave while a command runs. */
@@ -78,8 +75,7 @@ public final class OperatorMap implements AutoCloseable {
     public void followMembers(Consumer<ClusterConfig> listener) {
         Runnable tell = () -> listener.accept(members());
         tell.run();
-        var _ = follower.scheduleWithFixedDelay(
-                () -> Tasks.attempt("follow the members", tell), 1, 1, TimeUnit.SECONDS);
+        var _ = Rounds.repeat(follower, "follow the members", 1000, tell);
     }
 
     private synchronized ClusterConfig members() {

@@ -1,5 +1,7 @@
 package almanac.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.Engine;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Placement;
@@ -61,8 +63,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the parts that a node's roles need. Closing it hands its work over, and ends the parts that write to its disk;
@@ -78,6 +82,8 @@ public final class RunningNode implements AutoCloseable {
 
     private final CompletableFuture<String> objection = new CompletableFuture<>();
 
+    private @Nullable TaskScheduler tasks;
+
     private RunningNode() {}
 
     /** Returns once the node listens. It is ready when its {@code /health} says so. */
@@ -90,6 +96,10 @@ public final class RunningNode implements AutoCloseable {
     /** Waits until the node must stop because the cluster is at a level that it doesn't speak, and says so. */
     String awaitObjection() {
         return objection.join();
+    }
+
+    void onWedged(Consumer<Throwable> listener) {
+        requireNonNull(tasks).watch(listener);
     }
 
     @Override
@@ -119,6 +129,7 @@ public final class RunningNode implements AutoCloseable {
         if (self.has(Role.COMMIT)) {
             scheduler.addPartitions((int) cluster.setting("commit_threads", editThreads));
         }
+        tasks = scheduler;
         Roster roster = own(new Roster(cluster, self.id()));
         cluster.remoteZones().objectionTo(roster.members()).ifPresent(objection -> {
             throw new ClusterException(objection);

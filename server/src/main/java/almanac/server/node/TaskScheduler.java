@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.port.Scheduler;
 import almanac.engine.port.Troubles;
+import almanac.server.disk.Rounds;
 import almanac.server.disk.Threads;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -23,6 +24,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,19 @@ public final class TaskScheduler implements Scheduler {
         record Bulk() implements Workers {}
     }
 
-    private final ReentrantLock turn = new ReentrantLock();
+    @SuppressWarnings("serial")
+    private static final class Turn extends ReentrantLock {
+        @Nullable
+        Thread holder() {
+            return getOwner();
+        }
+    }
+
+    private final Turn turn = new Turn();
+
+    /** Written only with the turn. */
+    private final AtomicLong turns = new AtomicLong();
+
     private final Carrier carrier;
 
     /** The node's schedulers, the main one first. */
@@ -67,8 +81,7 @@ public final class TaskScheduler implements Scheduler {
         carrier = Carrier.named("engine");
         family = new CopyOnWriteArrayList<>(List.of(this));
         troubles = new Troubles(this::monotonicMillis);
-        timers = new ScheduledThreadPoolExecutor(
-                1, Thread.ofPlatform().daemon().name("timers").factory());
+        timers = Rounds.timer("timers");
         timers.setRemoveOnCancelPolicy(true);
         workers = Executors.newFixedThreadPool(workerThreads, threads);
         favouredWorkers = Executors.newFixedThreadPool(
@@ -157,6 +170,7 @@ public final class TaskScheduler implements Scheduler {
 
     private void takeTurn() {
         turn.lock();
+        turns.setOpaque(turns.getPlain() + 1);
         carrier.pin();
     }
 
@@ -241,6 +255,42 @@ public final class TaskScheduler implements Scheduler {
             }
             return true;
         });
+    }
+
+    @Override
+    public void startVital(String name, Runnable task) {
+        start(name, () -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                Thread thread = Thread.currentThread();
+                thread.setName(name);
+                thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+            }
+        });
+    }
+
+    /** Tells the listener once this scheduler or one of its partitions is {@linkplain Watchdog wedged}. */
+    void watch(Consumer<Throwable> onWedged) {
+        ScheduledExecutorService timer = Rounds.timer("watchdog");
+        for (TaskScheduler member : family) {
+            var _ = Rounds.repeat(timer, "watch the tasks", Watchdog.LOOK_MILLIS, new Watchdog(member, onWedged)::look);
+        }
+    }
+
+    /** How often a task has begun or gone on. Any thread, as for the next two. */
+    long turns() {
+        return turns.getOpaque();
+    }
+
+    /** The task that has the turn. */
+    @Nullable
+    Thread holder() {
+        return turn.holder();
+    }
+
+    Carrier carrier() {
+        return carrier;
     }
 
     /** Null unless the calling thread is an event loop. */

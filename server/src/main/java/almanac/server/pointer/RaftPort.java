@@ -1,5 +1,6 @@
 package almanac.server.pointer;
 
+import almanac.server.disk.Threads;
 import almanac.server.net.Sockets;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,7 +10,6 @@ import java.net.Socket;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -35,7 +35,7 @@ final class RaftPort implements Closeable {
     private final ServerSocket listener = new ServerSocket();
     private final Set<Socket> open = ConcurrentHashMap.newKeySet();
     private final SequencedSet<Socket> strangers = new LinkedHashSet<>();
-    private final CompletableFuture<?> accepting;
+    private final Thread accepting;
 
     RaftPort(InetSocketAddress address, Sockets sockets, RaftGate gate, SyncedAppends ratis) throws IOException {
         this.sockets = sockets;
@@ -48,8 +48,7 @@ final class RaftPort implements Closeable {
             listener.close();
             throw new IOException("can't listen on " + address + ": " + e.getMessage(), e);
         }
-        this.accepting = CompletableFuture.runAsync(
-                this::acceptAll, Thread.ofPlatform().name("raft-port").daemon()::start);
+        this.accepting = Thread.ofPlatform().name("raft-port").daemon().start(this::acceptAll);
     }
 
     private void acceptAll() {
@@ -113,7 +112,7 @@ final class RaftPort implements Closeable {
     public void close() throws IOException {
         listener.close();
         try {
-            accepting.join();
+            Threads.join(accepting);
         } finally {
             open.forEach(socket -> IOUtils.cleanup(LOG, socket));
         }

@@ -9,6 +9,7 @@ import almanac.engine.follow.Followers;
 import almanac.engine.follow.Outlet;
 import almanac.engine.follow.Subscriber;
 import almanac.engine.tenant.Grant;
+import almanac.server.disk.Rounds;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -78,7 +79,7 @@ final class FollowConnection extends ChannelInboundHandlerAdapter implements Out
             return;
         }
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(WRITABLE_BYTES / 2, WRITABLE_BYTES));
-        var checks = channel.eventLoop().scheduleWithFixedDelay(this::check, 1, 1, TimeUnit.SECONDS);
+        var checks = Rounds.repeat(channel.eventLoop(), "check a follower", 1000, this::check);
         channel.closeFuture().addListener(_ -> {
             checks.cancel(false);
             // Later, since a write that fails closes the channel while the subscriber is sending.

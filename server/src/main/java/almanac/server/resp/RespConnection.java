@@ -6,6 +6,7 @@ import almanac.engine.admit.Charge;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
+import almanac.server.disk.Rounds;
 import almanac.server.http.Failures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -20,6 +21,7 @@ import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -73,7 +75,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final ReadAhead readAhead;
     private final CommandAdmission admission;
 
-    private @Nullable ScheduledFuture<?> stallCheck;
+    private @Nullable Future<?> stallCheck;
     private @Nullable ScheduledFuture<?> laterFlush;
     private @Nullable Charge charge;
     /** The part of the charge that is for commands, with those of the next read. */
@@ -129,8 +131,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 256 << 10));
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         EpollWatch.keep(channel);
-        stallCheck = channel.eventLoop()
-                .scheduleWithFixedDelay(() -> checkStall(), STALL_SECONDS, STALL_SECONDS, TimeUnit.SECONDS);
+        stallCheck =
+                Rounds.repeat(channel.eventLoop(), "check a connection", 1000L * STALL_SECONDS, () -> checkStall());
     }
 
     @Override

@@ -357,7 +357,7 @@ final class LaneServer implements AutoCloseable {
     private static void guarded(HttpServerRequest request, Step step) {
         try {
             step.run();
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | Error e) {
             finish(request, e);
         }
     }

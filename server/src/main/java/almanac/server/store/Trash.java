@@ -1,9 +1,8 @@
 package almanac.server.store;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import almanac.engine.port.Troubles;
 import almanac.server.config.ClusterConfig;
+import almanac.server.disk.Rounds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -15,7 +14,6 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -52,8 +50,7 @@ public final class Trash implements AutoCloseable {
     private final long wantedFreeBytes;
     private final NavigableSet<Spare> spares =
             new TreeSet<>(Comparator.comparingLong(Spare::bytes).thenComparingLong(Spare::number));
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("trash").factory());
+    private final ScheduledExecutorService timer = Rounds.timer("trash");
     private final AtomicLong numbers = new AtomicLong();
     private long heldBytes;
     private long blankBytes;
@@ -84,7 +81,7 @@ public final class Trash implements AutoCloseable {
                 keep(new Spare(Files.size(path), number));
             }
         }
-        timer.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
+        var _ = Rounds.repeat(timer, "empty the trash", TICK_MILLIS, this::tick);
     }
 
     public static long bytesPerSecond(ClusterConfig cluster) {

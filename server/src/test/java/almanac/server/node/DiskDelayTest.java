@@ -2,7 +2,6 @@ package almanac.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.reference.KnownBug;
 import almanac.reference.Soon;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.Test;
 
 class DiskDelayTest {
     @Test
-    @KnownBug("silent-threads")
     void errorInOneRoundDoesNotEndTheScheduleUnseen() throws Exception {
         AtomicInteger rounds = new AtomicInteger();
         List<Path> folders = new AbstractList<>() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.port.Scheduler;
+import almanac.engine.task.Permits;
 import almanac.format.bytes.CorruptFileException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -105,5 +106,15 @@ class TaskSchedulerTest {
                     })))::join)
                     .hasCauseInstanceOf(CorruptFileException.class);
         }
+    }
+
+    @Test
+    void taskThatReachesForAnotherSchedulersStateIsRefused() {
+        TaskScheduler main = new TaskScheduler(1);
+        main.addPartitions(1);
+        Permits permits = new Permits(main, 1);
+
+        assertThatThrownBy(main.partitions().getLast().spawn(() -> permits.with(() -> true))::join)
+                .hasCauseInstanceOf(IllegalStateException.class);
     }
 }
