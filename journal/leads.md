@@ -237,6 +237,6 @@ Models found these.
 
 - **A story that was too long, and not endless.** `promisesHoldUnderPurges` drew the heaviest story for its seed 0: five fast editors for 21 s, with tiny files. It ended after 10.5 million events, just over the bound that stops endless scripts.
   With that length and those editors, a787ab65 takes 6.0 million and b295d8ac 7.4, each on another schedule. So the bound is now 30 million. Every endless script still fails, as another model checked. Whether the rise from 6.0 is more than chance is not known.
-- **A refusal that the model doesn't expect.** At b295d8ac, `SimulationTest#promisesHoldWhileColumnsChange -Dseeds=2` fails with "nothing justifies CONFLICT". `UploadColumns.requireReturnedColumns` refuses a dry run that lacks a column which was removed and came back. It is not traced, and a fresh seed can meet it.
+- **A refusal that the model doesn't expect.** At b295d8ac, `SimulationTest#promisesHoldWhileColumnsChange -Dseeds=2` fails with "nothing justifies CONFLICT". The model was wrong. The dry run was opened before the table was made, and lacked a column that was then removed and brought back. The product refuses that, since the file would empty the column. The model knew only the columns that were there at the opening. `MergeOmissionsTest.norDoesOneThatWasOpenedBeforeTheTableWasMade` has the case.
 - The page's ETag seems not to cover held edits or an expiry, so its undo might take back a colleague's edit to the same value.
 - Ratis caps a follower's commit index at its flushed index, but that may stay too high until a queued truncation ends. The cleaner's wait for all voters rests on it.

@@ -1,11 +1,11 @@
 # Another table of the same name ended a restored table's merges
 
 Names: try-merges-2
-State: open. The reported case is fixed, and two rarer ones are left
+State: fixed, for merges from level 7 on
 
 ## Who found it
 
-A tester of [an earlier fix](restore-revives-lapsed-merges.md), which is a model. Another model fixed it.
+A tester of [an earlier fix](restore-revives-lapsed-merges.md), which is a model. Two other models fixed it.
 
 ## How it showed
 
@@ -17,27 +17,24 @@ A name has one time up to which merges have lapsed. The second table's drop rais
 
 ## Fix
 
-A restore works that time out anew (`ReturningMerges`). It takes the notes from its version up to that table's drop, and those of later tables once a restore has brought an earlier version into them.
+The first fix had a restore work that time out anew from the history (`ReturningMerges`). That failed once the history had lost the drop, and for a restore that was taken back and made again. It stays for merges from before level 7, whose bases can't say more.
 
-To leave the note out for a table without merges would have passed the tester's script, and no more.
+From level 7 the base has `Lines`. A table's first merge begins a line, and every version says which line it is on. A drop or a restore sets the line aside with its own time, and a drop adds the table's hours.
+A change of the hours reaches only the lines of the table that is there. A restore takes its version's line up again, and reads no history.
 
-## Cost
-
-A restore across a drop reads one more base for each later file.
-
-## What is left
-
-If the history has lost the drop, which takes 24 hours, the restore goes by all notes, as before. So does the undo of a restore's undo. A merge can then still end early by another table's hours, in the first case only if its own are longer than the history.
-
-A third model considered these options, and built none.
-
-| Option | What stands against it |
+| Option that was not taken | What stands against it |
 |---|---|
 | Count a later table's time only if it has risen since that table's restore | A change of the hours leaves no trace if the time was already as high, so a merge that it should have ended would stand again |
 | Ignore the notes once the history has lost the drop | It revives the merges that the dropped table's own hours have ended, which is [the earlier bug](restore-revives-lapsed-merges.md) |
-| Keep a time and the hours for each dropped table whose versions are kept | It is the whole fix. It changes the base's format, and a restored table's merges then come from several such tables |
+| A time for each range of merges | A restored table has merges of several ranges, and the rule has one time for all |
+
+A restore doesn't bring back an earlier table's settings. Its merges go on with the `merge_hours` that the table shows afterwards.
+
+## Cost
+
+A merged table's base has about 5 more bytes, and about 15 for each line aside. There is at most one more of those than `history_uploads`.
 
 ## Test
 
-`MergeOmissionsTest.hoursOfAnotherTableOfTheNameEndNoneOfThem` and `secondRestoreRevivesNoMergeThatItsOwnTableHasEnded`. The simulation's `MergeHours` leaves out the settings of the time when a merge was away.
-`norDoTheyOnceTheRestoreIsTakenBackAndMadeAgain` and `norDoTheyOnceTheDropHasLeftTheHistory` show what is left, and are expected to fail.
+`MergeOmissionsTest.norDoTheyOnceTheRestoreIsTakenBackAndMadeAgain`, `norDoTheyOnceTheDropHasLeftTheHistory` and `mergesOfADroppedTableStillEndByItsHoursOnceTheDropHasLeftTheHistory` failed without the lines. The tests beside them play both levels.
+The simulation's `MergeHours` follows each merge from table to table, and demands the result whatever the history has.

@@ -1,11 +1,11 @@
 # A merge counts an edit that a replace has ended
 
 Names: merge-counts-an-ended-edit
-State: open
+State: fixed
 
 ## Who found it
 
-A tester, which is a model, in one of 720 fresh seeds of a story in `FeedHistoriesTest`. It was not shown on a running cluster.
+A tester, which is a model, in one of 720 fresh seeds of a story in `FeedHistoriesTest`. It was not shown on a running cluster. Another model traced it.
 
 ## How it showed
 
@@ -13,8 +13,13 @@ A key was patched, and a merge was opened with a base before that. A column's re
 
 ## Cause
 
-It is not traced. The contract allows either count, since the edit did come after the base. But in all other stories the replace leaves no entry for the merge to count, so the model stays as it is until we know why one was left here.
+The undo had been refused, so the column was still removed, and the key had an edit of it. The replace had the last file's rows, so it met the edits as a repeat does, which keeps those of removed columns.
+It then ended the patch, and so was no repeat. The edit of the removed column stayed, though nothing could bring it back, and the merge counted the entry because it still held something.
+
+## Fix
+
+A merge takes such an entry for an empty one, and empties it (`Meetings.isLeftByReplace`). The replace can't leave it out itself: it may learn only in its last round that it is no repeat, and would have to meet all edits again.
 
 ## Test
 
-`FeedHistoriesTest.mergeDoesNotCountAnEditThatAReplaceHasEndedSinceItsBase` plays that seed, and is expected to fail.
+`MergeOmissionsTest.mergeCountsNoEditThatAReplaceHasEndedSinceItsBase` is scripted, and replaces the test that played one seed. The model is unchanged.

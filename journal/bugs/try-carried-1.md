@@ -1,7 +1,7 @@
 # `undelete` refuses the exact row once a column that its deletion's commit changed is removed
 
 Names: try-carried-1
-State: open
+State: fixed
 
 ## Who found it
 
@@ -13,12 +13,17 @@ One batch patched a cell and deleted the row, whose other cell broke a rule. Tha
 
 ## Cause
 
-The deletion's fingerprint covers all columns that were shown then. For one that has been removed since, `DeletedRow.hasRowOf` takes the cell from before the commit, so no put can match.
+The deletion's fingerprint covered all columns that were shown then. For one that has been removed since, `DeletedRow.hasRowOf` took the cell from before the commit, so no put could match.
 
 ## Fix
 
-None was tried. It needs a fingerprint for each cell that the commit changed.
+The deletion has a fingerprint for each cell, and a put is compared in the columns that are still shown. A model made this change of level 7's format.
+Fingerprints of only the changed cells would be smaller, but a put or a clear changes cells without reading them.
+
+## Cost
+
+A deletion that follows an edit of its key in one commit has 5 bytes for each cell with a value and 1 for each empty one, in place of 9 in all.
 
 ## Test
 
-`ManyEditsTest.rowThatWasPatchedInItsDeletionsCommitComesBackOnceThatColumnIsRemoved` is expected to fail.
+`ManyEditsTest.rowThatWasPatchedInItsDeletionsCommitComesBackOnceThatColumnIsRemoved` failed without the fix.

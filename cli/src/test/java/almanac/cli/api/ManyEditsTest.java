@@ -9,7 +9,6 @@ import almanac.client.Outcome;
 import almanac.client.TableEdit;
 import almanac.client.TableName;
 import almanac.client.WriteOptions;
-import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -239,12 +238,12 @@ class ManyEditsTest extends ApiContract {
     }
 
     @Test
-    @KnownBug("try-carried-1")
     void rowThatWasPatchedInItsDeletionsCommitComesBackOnceThatColumnIsRemoved() {
         http.patch(table, "{'rules':{'price':{'type':'number','min':5}}}").ok();
         send(http, edit("1", "'op':'patch','key':'a','row':{'name':'Apricot'}"), edit("2", "'op':'delete','key':'a'"));
         http.post(table + "/columns", "{'remove':['name']}").ok();
 
+        http.put(table + "/rows/a?undelete=true", "{'price':'2'}").fails(400, "rule_violation");
         http.put(table + "/rows/a?undelete=true", "{'price':'1'}").ok();
     }
 

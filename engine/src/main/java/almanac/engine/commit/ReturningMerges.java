@@ -9,6 +9,7 @@ import almanac.format.cells.Columns;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.Lines;
 import almanac.format.snapshot.Standing;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Trail;
@@ -18,14 +19,46 @@ import org.jspecify.annotations.Nullable;
 
 /** Sees that the merges whose rows or cells come back stand until their own deadlines. Tasks only. */
 record ReturningMerges(Node node, History history, Table table) {
+    /** Before a merge that makes that version. */
+    Standing onALine(long version) {
+        Standing was = table.standing();
+        return was.line() == Lines.NO_LINE ? was.on(version, mostAside()) : was;
+    }
+
+    Standing afterDrop(Standing left, double hours) {
+        return left.lapsedUnder(hours, this::nowMillis).dropped(hours, mostAside());
+    }
+
     /**
-     * The time up to which those of a restored version have lapsed. They have run on the hours of their own table, even after its drop,
-     * and not on those of another that took its name.
+     * The merges of a restored version have run on the hours of their own table, even after its drop, and not on those of another that
+     * took its name.
+     *
+     * @param next the version that the restore makes
      */
-    long lapsedMillis(@Nullable Long version, Standing restored) {
-        List<Table> ends = version == null || !restored.meetsFiles()
-                ? null
-                : Damage.unlessLost(() -> history.tenuresAfter(table, version));
+    Standing afterRestore(@Nullable Long version, Standing restored, long next) {
+        Standing was = table.standing();
+        if (!restored.meetsFiles()) {
+            return was.restored(restored, was.lapsedMillis());
+        }
+        Long lapsed = was.lapsedIn(restored.line(), this::nowMillis);
+        return lapsed != null
+                ? was.on(restored.line(), mostAside()).restored(restored, lapsed)
+                : was.on(was.lines() == null ? Lines.NO_LINE : next, mostAside())
+                        .restored(restored, lapsedByHistory(version, restored));
+    }
+
+    /** A line is set aside as a tenure ends, and only so many of those can be restored. */
+    private int mostAside() {
+        return node.settings().pastUploads() + 1;
+    }
+
+    private long nowMillis() {
+        return node.clock().read().millis();
+    }
+
+    /** For merges that are on no line. Without the history, it goes by the hours of all the name's tables. */
+    private long lapsedByHistory(@Nullable Long version, Standing restored) {
+        List<Table> ends = version == null ? null : Damage.unlessLost(() -> history.tenuresAfter(table, version));
         long lapsed = restored.lapsedMillis();
         if (ends == null) {
             return Math.max(lapsed, table.standing().lapsedMillis());
@@ -52,7 +85,7 @@ record ReturningMerges(Node node, History history, Table table) {
     }
 
     private long lapsedNow(Standing standing, Placement settings) {
-        return standing.lapsedAt(node.clock().read().millis(), settings.policy().effectiveMergeHours());
+        return standing.lapsedAt(nowMillis(), settings.policy().effectiveMergeHours());
     }
 
     private boolean beganWithVersionBefore(Table end, long version) {

@@ -71,7 +71,7 @@ final class RowEdits {
         final Request request;
         final List<CellCheck> checks;
         final Map<Key, Value> entries = new HashMap<>();
-        final Map<Key, Long> unseenRows = new HashMap<>();
+        final Map<Key, List<Long>> unseenRows = new HashMap<>();
         /** The positions of the edits whose keys were edited after the version that they give, or may have been. */
         final List<Integer> outdated = new ArrayList<>();
         /** The key of one that only may have been. */
@@ -117,7 +117,7 @@ final class RowEdits {
     /** The keys that the commit may delete after another of their edits. */
     private final Set<Key> shortLived = new HashSet<>();
     /** For those of them that it has written, the fingerprints of their rows. */
-    private final Map<Key, Long> unseenRows = new HashMap<>();
+    private final Map<Key, List<Long>> unseenRows = new HashMap<>();
     /** For the edits before {@link #readUpTo}, from where that portion began. */
     private Saved saved = Saved.NONE;
 
@@ -509,12 +509,12 @@ final class RowEdits {
                 mayExpireByDefault(edit) && file == null && !saved.erased().contains(key);
         byte[] tagged = tags.of(entered.request, edit.expiresIn(), deletesUnfiled);
         if (shortLived.contains(key)) {
-            Long unseen = entered.unseenRows.getOrDefault(key, unseenRows.get(key));
+            List<Long> unseen = entered.unseenRows.getOrDefault(key, unseenRows.get(key));
             if (unseen != null && edit.op() == Edit.Op.DELETE) {
                 tagged = EntryTags.decode(tagged).withUnseenRow(unseen).encode();
             }
             entered.unseenRows.put(
-                    key, edit.op() == Edit.Op.CLEAR ? DeletedRow.AS_IN_FILE : DeletedRow.fingerprintOf(row, table));
+                    key, edit.op() == Edit.Op.CLEAR ? DeletedRow.AS_IN_FILE : DeletedRow.fingerprintsOf(row, table));
         }
         Value value = entry.tagged(tagged).encode();
         entered.writtenBytes += sizeOf(value) - sizeOf(entered.entries.put(key, value));

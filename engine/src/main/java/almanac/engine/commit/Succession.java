@@ -19,6 +19,7 @@ import almanac.format.rule.Terms;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Deliveries;
 import almanac.format.snapshot.Lineage;
+import almanac.format.snapshot.Lines;
 import almanac.format.snapshot.Omissions;
 import almanac.format.snapshot.Standing;
 import almanac.format.snapshot.Table;
@@ -56,15 +57,17 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
         Standing was = table.standing();
         Merged merged = replacement.merged();
         MetMerges met = replacement.overlaid().merges();
+        ReturningMerges returning = new ReturningMerges(node, history, table);
         if (merged != null) {
             SteadyClock.Reading now = node.clock().read();
             // So that no merge lapses early, its hours begin at the latest that the time may be.
-            return was.merged(merged.stamps(), now.millis() + now.doubtMillis(), merged.opening());
+            return (upload.level() >= Lines.LEVEL ? returning.onALine(draft.nextVersion()) : was)
+                    .merged(merged.stamps(), now.millis() + now.doubtMillis(), merged.opening());
         }
         if (upload.plan() instanceof UploadPlan.Restore) {
-            long lapsedMillis =
-                    new ReturningMerges(node, history, table).lapsedMillis(upload.restored(), met.restored());
-            return was.restored(met.restored(), lapsedMillis).and(met.stamps());
+            return returning
+                    .afterRestore(upload.restored(), met.restored(), draft.nextVersion())
+                    .and(met.stamps());
         }
         MergeTerms terms = upload.mergeTerms();
         if (met.givesUp()) {

@@ -111,9 +111,8 @@ final class TableOperations {
         boolean isAbandoned = request.abandonsHistory() && node.damage().survey(draft.name()) != null;
         List<Kept> kept = isAbandoned ? history.kept(table) : history.keptAfter(table, draft.revision());
         Base base = draft.nextBase(dropped).keeping(kept, table.base());
-        // The history, which tells a restore of its hours, may end before its last version does.
-        Base noted = base.with(
-                base.lineage().standing().lapsedThrough(lapsedUnder(had.policy().effectiveMergeHours())));
+        Base noted = base.with(new ReturningMerges(node, history, table)
+                .afterDrop(base.lineage().standing(), had.policy().effectiveMergeHours()));
         draft.replace(Commit.Kind.DROP, request, columns.applyTo(noted, ColumnHistory.Cause.FILE, 0));
         placement.remove();
         return new Outcome.Committed(draft.table().version());
@@ -158,20 +157,12 @@ final class TableOperations {
         return new Outcome.Committed(table.version());
     }
 
-    /** Before the table's hours change, so that no merge stands again. */
     private void noteLapsedMerges(double hours) {
-        long lapsedMillis = lapsedUnder(hours);
-        if (lapsedMillis > table.standing().lapsedMillis()) {
-            draft.set(table.with(table.base().with(table.standing().lapsedThrough(lapsedMillis))));
+        Standing next =
+                table.standing().lapsedUnder(hours, () -> node.clock().read().millis());
+        if (!next.equals(table.standing())) {
+            draft.set(table.with(table.base().with(next)));
         }
-    }
-
-    /** It reads the clock only if any merge may still stand. */
-    private long lapsedUnder(double hours) {
-        Standing standing = table.standing();
-        return standing.lastMillis() > standing.lapsedMillis()
-                ? standing.lapsedAt(node.clock().read().millis(), hours)
-                : standing.lapsedMillis();
     }
 
     private Outcome noteSync(Operation.NoteSync noting) {

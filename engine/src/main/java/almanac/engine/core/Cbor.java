@@ -12,6 +12,7 @@ import almanac.format.keyed.Run;
 import almanac.format.rows.RowSet;
 import almanac.format.rows.StripeSet;
 import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Lines;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -43,6 +44,9 @@ public final class Cbor {
     /** Of 0.3.0 and before. What is unknown in such a record is a field that has since been given up. */
     private static final int EARLIER_VERSION = 1;
 
+    private static final JsonInclude.Value UNLESS_NULL =
+            JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS);
+
     private static final CBORMapper MAPPER = CBORMapper.builder(CBORFactory.builder()
                     // Names are users' text, and Jackson's shared table of names fails when too many hash alike.
                     .disable(CBORFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
@@ -52,10 +56,8 @@ public final class Cbor {
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-            .withConfigOverride(
-                    KeyKind.class,
-                    kind -> kind.setIncludeAsProperty(
-                            JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS)))
+            .withConfigOverride(KeyKind.class, kind -> kind.setIncludeAsProperty(UNLESS_NULL))
+            .withConfigOverride(Lines.class, lines -> lines.setIncludeAsProperty(UNLESS_NULL))
             .addModule(binary(FileRef.class, FileRef::encode, FileRef::decode))
             .addModule(binary(FileSet.class, FileSet::encode, FileSet::decode))
             .addModule(binary(FileLayer.class, FileLayer::encode, FileLayer::decode))
@@ -64,6 +66,7 @@ public final class Cbor {
             .addModule(binary(Keys.class, Keys::encode, Keys::decode))
             .addModule(binary(Rows.class, Rows::encode, Rows::decode))
             .addModule(binary(Columns.class, Columns::encode, Columns::decode))
+            .addModule(binary(Lines.class, Lines::encode, Lines::decode))
             .addModule(binary(Run.class, Run::encode, Run::decode))
             .build();
 

@@ -12,8 +12,10 @@ import almanac.format.rule.Fate;
 import almanac.format.rule.RebaseRule;
 import almanac.format.rule.Terms;
 import almanac.format.rule.Trace;
+import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Table;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Has the entries of one partition meet an upload, in key order, and gathers what is to be written. One thread at a time. */
 final class Meetings {
@@ -25,7 +27,7 @@ final class Meetings {
     /** See {@link Endings#unsettled}. */
     long unsettled;
 
-    private final long version;
+    private final Table table;
     private final Terms terms;
     private final boolean keepsRuns;
     private final Listing listing;
@@ -50,7 +52,7 @@ final class Meetings {
     private long settled;
 
     Meetings(Table table, Replacement replacement, Rebased soFar, Listing listing, Round.Mode mode) {
-        this.version = table.version();
+        this.table = table;
         this.terms = soFar.terms();
         this.keepsRuns = soFar.keepsRuns();
         this.rule = soFar.rule(table, replacement);
@@ -85,7 +87,8 @@ final class Meetings {
             if (mode != Round.Mode.RETRACT) {
                 trace(batch, List.of());
             }
-            if (mode == Round.Mode.AGAIN) {
+            if (mode == Round.Mode.AGAIN
+                    || (mode != Round.Mode.RETRACT && !batch.entry.toValue().holdsNothing())) {
                 putBack(batch);
             }
             return;
@@ -138,10 +141,18 @@ final class Meetings {
         }
     }
 
-    /** Another merge has emptied the entry since the earlier rounds met it, so what they made of it must go. */
+    /** Another merge has emptied the entry since the earlier rounds met it, so what they made of it must go. So must edits that can't come back. */
     private void putBack(Batch batch) {
         batch.meet(rule);
-        add(edits, batch, batch.entry);
+        Entry left = entryOf(batch.entry);
+        add(
+                edits,
+                batch,
+                left.holdsAnything()
+                        ? ValueAt.of(Entry.clear(left.version(), left.cells().length)
+                                .tagged(left.tags())
+                                .encode())
+                        : batch.entry);
         add(notes, batch, batch.notes.exists() ? batch.notes : rule.notes());
         listing.hide(batch);
     }
@@ -161,13 +172,35 @@ final class Meetings {
         }
     }
 
-    /** A replace after the merge's base may or may not have kept the entry of a cleared key, so that must not count. */
+    /**
+     * A replace after the merge's base may or may not have kept the entry of a cleared key, so that must not count. One that was taken for
+     * a repeat until it ended an edit has also kept the edits of removed columns.
+     */
     private boolean isLeftByReplace(ValueAt entry) {
         long editedAt = EntryBytes.versionAt(entry.bytes, entry.from);
         return replacement.merged() != null
                 && editedAt > terms.base()
                 && editedAt < tenure
-                && entry.toValue().holdsNothing();
+                && holdsOnlyCellsThatAreGone(entryOf(entry));
+    }
+
+    private boolean holdsOnlyCellsThatAreGone(Entry entry) {
+        return entry.presence() == Entry.Presence.FREE
+                && IntStream.range(0, entry.cells().length)
+                        .filter(entry::holds)
+                        .allMatch(this::wasRemovedBeforeTheTenure);
+    }
+
+    private boolean wasRemovedBeforeTheTenure(int cell) {
+        ColumnHistory history = table.lineage().columns();
+        long id = table.columns().cellIds().get(cell);
+        return table.projection().removes(cell)
+                && history.reaches(tenure)
+                && !history.addedOrRemovedAfter(tenure).contains(id);
+    }
+
+    private Entry entryOf(ValueAt stored) {
+        return stored.toValue().entry(table.columns().storedCells(), null);
     }
 
     private void add(RunBuffer run, Batch batch, ValueAt value) {
@@ -204,7 +237,7 @@ final class Meetings {
     }
 
     private AlmanacException conflict(String message) {
-        return ErrorCode.CONFLICT.because(message).with("version", version);
+        return ErrorCode.CONFLICT.because(message).with("version", table.version());
     }
 
     private void count(RebaseRule met, int sign) {

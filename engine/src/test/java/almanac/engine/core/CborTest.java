@@ -1,8 +1,10 @@
 package almanac.engine.core;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.format.snapshot.Standing;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -13,6 +15,14 @@ class CborTest {
     private record Row(Map<String, String> cells) {}
 
     /** Jackson's table of names only adds up the groups of four bytes after the twelfth. */
+    @Test
+    void linesOfMergesAreSentOnlyOnceThereAreAny() {
+        Standing lined = Standing.NONE.on(5, 4).dropped(0.5, 4);
+
+        assertThat(new String(Cbor.encode(Standing.NONE), ISO_8859_1)).doesNotContain("lines");
+        assertThat(Cbor.decode(Cbor.encode(lined), 0, Standing.class)).isEqualTo(lined);
+    }
+
     @Test
     void noTenantsColumnNamesKeepAnothersFromBeingRead() {
         for (int tenant = 0; tenant < 10; tenant++) {

@@ -43,6 +43,7 @@ import almanac.format.rule.Notes;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Lineage;
+import almanac.format.snapshot.Lines;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
@@ -185,10 +186,10 @@ final class Auditor {
                     upload.progress().attempts().size();
         } else if (change.key().startsWith(Placement.FAMILY.prefix())) {
             Ledger ledger = ledger(TableName.parse(name));
-            ledger.settings =
-                    Objects.requireNonNullElse(cluster.pointers.get(Placement.FAMILY, name), Placement.DEFAULT);
+            Placement settings = cluster.pointers.get(Placement.FAMILY, name);
+            ledger.settings = Objects.requireNonNullElse(settings, Placement.DEFAULT);
             ledger.policies.add(ledger.settings.policy());
-            ledger.mergeHours.set(ledger.settings.policy().effectiveMergeHours(), cluster.world.nowMillis());
+            ledger.mergeHours.set(settings == null ? null : settings.policy(), cluster.world.nowMillis());
         } else if (change.key().startsWith(Erasure.FAMILY.prefix()) && change.value() != null) {
             long revision = cluster.pointers.get(Erasure.FAMILY, name).revision();
             if (!Objects.equals(purges.put(name, revision), revision)) {
@@ -477,12 +478,14 @@ final class Auditor {
                                         && opened.get(commit.upload()).level() >= MergeStamp.CARRYING_LEVEL)
                                 .as("whether %s is unrecorded at a level that records", ask)
                                 .isFalse();
-                        ledger.mergeHours.merged(saved.version(), ask.madeMillis, cluster.world.nowMillis());
+                        ledger.mergeHours.merged(
+                                saved.version(),
+                                opened.get(commit.upload()).level() >= Lines.LEVEL,
+                                ask.madeMillis,
+                                cluster.world.nowMillis());
                     } else if (ask.intent instanceof Intent.Restore restore) {
                         ledger.mergeHours.restored(
-                                restore.version(),
-                                !ledger.changesMayHaveExpired(restore.version()),
-                                cluster.world.nowMillis());
+                                restore.version(), replaced.merging.after().versions(), cluster.world.nowMillis());
                     }
                     if (now.replacedAt() > opened.get(commit.upload()).base()) {
                         met.merge(

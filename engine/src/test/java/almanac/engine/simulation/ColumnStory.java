@@ -331,8 +331,15 @@ record ColumnStory(List<Ledger.Step> steps) {
         if (ask.isMerge()) {
             return new Fit(ColumnIds.of(own, true), last().ids(), fits, isAmbiguous, false);
         }
+        // It may have been opened before there was a table.
+        long first = since.stream()
+                .map(Ledger.Step::table)
+                .filter(Model::exists)
+                .findFirst()
+                .orElseThrow()
+                .version();
         boolean lacksReturned =
-                changed.stream().anyMatch(id -> present.containsKey(id) && !own.containsKey(id) && hadBy(openedAt, id));
+                changed.stream().anyMatch(id -> present.containsKey(id) && !own.containsKey(id) && hadBy(first, id));
         if (Set.copyOf(after.values()).size() < after.size()) {
             throw (ask.options().allowSchemaChange() || fits ? ErrorCode.CONFLICT : ErrorCode.SCHEMA_MISMATCH)
                     .because("");

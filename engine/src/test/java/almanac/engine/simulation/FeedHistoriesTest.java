@@ -15,7 +15,6 @@ import almanac.engine.port.Body;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.cells.ColumnChange;
-import almanac.reference.KnownBug;
 import almanac.reference.Seeds;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,12 +106,6 @@ class FeedHistoriesTest {
                         "column brought back",
                         "kept merged rows",
                         "overwritten merged rows");
-    }
-
-    @Test
-    @KnownBug("merge-counts-an-ended-edit")
-    void mergeDoesNotCountAnEditThatAReplaceHasEndedSinceItsBase() {
-        Scene.largeForADay(scene -> new Feeds(scene, new Dice(77300052), 0).playWithCarriedCells(() -> {}));
     }
 
     @Test

@@ -4,11 +4,18 @@ import almanac.engine.core.EditPolicy;
 import almanac.format.snapshot.Standing;
 import almanac.reference.Merges;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -18,35 +25,72 @@ import java.util.stream.Stream;
  * the answer is a range. Merges lapse in the order of their versions.
  */
 final class MergeHours {
-    /** A value of the setting, and when it was made. */
-    private record Period(double hours, long sinceMillis) {
-        long lengthMillis() {
-            return (long) (hours * Scene.HOUR_MILLIS);
+    /** The hours on which a merge runs from a time on. They are a range while it is in doubt whose table has it. */
+    private record Period(double least, double most, long sinceMillis) {}
+
+    /** One merge. It runs on the hours of the table that has it, also after that one's drop. */
+    private final class Merge {
+        final long sentMillis;
+        final long savedMillis;
+
+        /** Without one, the cluster knows a dropped table's hours only from its history. */
+        final boolean hasLine;
+
+        final List<Period> periods = new ArrayList<>();
+
+        /** The hours of the dropped tables that may have had it last. */
+        final Set<Double> dropped = new HashSet<>();
+
+        /** Whether the present table may have it. */
+        boolean mayBeHome = true;
+
+        Merge(long sentMillis, long savedMillis, boolean hasLine) {
+            this.sentMillis = sentMillis;
+            this.savedMillis = savedMillis;
+            this.hasLine = hasLine;
+        }
+
+        void note(long nowMillis) {
+            DoubleSummaryStatistics range = Stream.concat(
+                            dropped.stream(), mayBeHome ? Stream.of(hours) : Stream.empty())
+                    .mapToDouble(each -> each)
+                    .summaryStatistics();
+            // One swap may change both the table and its settings.
+            periods.removeIf(period -> period.sinceMillis() == nowMillis);
+            periods.add(new Period(range.getMin(), range.getMax(), nowMillis));
+        }
+
+        /** Raising the setting revives none, so any of its values counts until it was changed. */
+        boolean outlasts(ToDoubleFunction<Period> hoursOf, long fromMillis, long lost, long atMillis) {
+            return IntStream.range(0, periods.size())
+                    .filter(index -> periods.get(index).sinceMillis() <= atMillis)
+                    .anyMatch(index -> {
+                        long end = index + 1 < periods.size()
+                                ? periods.get(index + 1).sinceMillis()
+                                : atMillis;
+                        long length = (long) (hoursOf.applyAsDouble(periods.get(index)) * Scene.HOUR_MILLIS);
+                        // No clock is asked about 0 hours.
+                        return Math.min(end, atMillis) - fromMillis
+                                >= length + (length == 0 ? Math.min(lost, 1) : lost);
+                    });
         }
     }
-
-    /** A restore from before a drop, with the hours of the dropped table. */
-    private record Return(long droppedAt, long droppedMillis, Period hours, boolean isSure) {}
-
-    private record Times(long sentMillis, long savedMillis) {}
 
     /** How much time the cluster may lose. A story without faults sets a bound. */
     long lostMillis = Long.MAX_VALUE / 2;
 
-    private final List<Period> periods =
-            new ArrayList<>(List.of(new Period(EditPolicy.UNSET.effectiveMergeHours(), 0)));
-    private final Map<Long, Times> merges = new HashMap<>();
+    private double hours = EditPolicy.UNSET.effectiveMergeHours();
+
+    /** The last hours that the table's settings had. A drop removes those in its own swap. */
+    private double hoursAtDrop = hours;
+
+    private final Map<Long, Merge> merges = new HashMap<>();
 
     /** The table's own times at each version. They only decide what the model has in doubt. */
     private final NavigableMap<Long, Standing> standing = new TreeMap<>();
 
-    /** By the version of each drop, the hours that the table had, and the time. */
-    private final NavigableMap<Long, Period> drops = new TreeMap<>();
-
-    private final List<Return> returns = new ArrayList<>();
-
-    /** Null unless the last restore or undo is one of those. */
-    private Return lastRestore;
+    /** By the version of each drop, the merges that the table may have had. */
+    private final NavigableMap<Long, Set<Merge>> drops = new TreeMap<>();
 
     void saw(long version, Standing saved) {
         standing.put(version, saved);
@@ -64,29 +108,44 @@ final class MergeHours {
     }
 
     void dropped(long version, long nowMillis) {
-        periods.reversed().stream()
-                .filter(period -> period.sinceMillis() < nowMillis)
-                .findFirst()
-                .ifPresent(period -> drops.put(version, new Period(period.hours(), nowMillis)));
-    }
-
-    /** The merges of a dropped table have run on its hours until they come back. {@code isSure} says that the history has the drop. */
-    void restored(long version, boolean isSure, long nowMillis) {
-        Map.Entry<Long, Period> drop = drops.higherEntry(version);
-        lastRestore = null;
-        if (drop != null) {
-            Period last = drop.getValue();
-            lastRestore = new Return(drop.getKey(), last.sinceMillis(), new Period(last.hours(), nowMillis), isSure);
-            returns.add(lastRestore);
+        Set<Merge> had =
+                merges.values().stream().filter(merge -> merge.mayBeHome).collect(Collectors.toSet());
+        drops.put(version, had);
+        for (Merge merge : had) {
+            merge.dropped.add(hoursAtDrop);
+            merge.mayBeHome = !merge.hasLine;
+            merge.note(nowMillis);
         }
     }
 
-    void set(double hours, long nowMillis) {
-        periods.add(new Period(hours, nowMillis));
+    /** The merges that stand at that version come home. So may any other that a table has had together with them. */
+    void restored(long version, LongStream returning, long nowMillis) {
+        Set<Merge> back = returning.mapToObj(merges::get).collect(Collectors.toSet());
+        Set<Merge> kin = new HashSet<>(back);
+        Map.Entry<Long, Set<Merge>> drop = drops.higherEntry(version);
+        kin.addAll(drop == null ? Set.of() : drop.getValue());
+        drops.values().stream().filter(had -> !Collections.disjoint(had, kin)).forEach(kin::addAll);
+        for (Merge merge : kin) {
+            merge.mayBeHome = true;
+            if (merge.hasLine && back.contains(merge)) {
+                merge.dropped.clear();
+            }
+            merge.note(nowMillis);
+        }
     }
 
-    void merged(long version, long sentMillis, long nowMillis) {
-        merges.put(version, new Times(sentMillis, nowMillis));
+    /** Null if the table has no settings any more. */
+    void set(EditPolicy policy, long nowMillis) {
+        hours = Objects.requireNonNullElse(policy, EditPolicy.UNSET).effectiveMergeHours();
+        if (policy != null) {
+            hoursAtDrop = hours;
+            merges.values().forEach(merge -> merge.note(nowMillis));
+        }
+    }
+
+    void merged(long version, boolean hasLine, long sentMillis, long nowMillis) {
+        merges.put(version, new Merge(sentMillis, nowMillis, hasLine));
+        merges.get(version).note(nowMillis);
     }
 
     /** Each version up to which these merges may have lapsed for a replace, the lowest first. */
@@ -109,49 +168,12 @@ final class MergeHours {
     }
 
     boolean mayHaveLapsed(long version, long atMillis) {
-        long fromMillis = merges.get(version).sentMillis();
-        List<Return> own = returnsOf(version);
-        // After several restores, it is in doubt whose table a setting was made for.
-        boolean isSure = own.size() == 1 && own.getFirst().equals(lastRestore) && lastRestore.isSure();
-        return outlasts(fromMillis, 0, atMillis, isSure ? own : List.of())
-                || lapsedAway(version, fromMillis, atMillis).findAny().isPresent();
+        Merge merge = merges.get(version);
+        return merge.outlasts(Period::least, merge.sentMillis, 0, atMillis);
     }
 
     private boolean hasLapsed(long version, long atMillis) {
-        long savedMillis = merges.get(version).savedMillis();
-        return outlasts(savedMillis, lostMillis, atMillis, returnsOf(version))
-                || lapsedAway(version, savedMillis + lostMillis, atMillis).anyMatch(Return::isSure);
-    }
-
-    private List<Return> returnsOf(long version) {
-        return returns.stream().filter(each -> version < each.droppedAt()).toList();
-    }
-
-    /** The restores up to a time at which a merge's hours in its dropped table were over. */
-    private Stream<Return> lapsedAway(long version, long fromMillis, long atMillis) {
-        return returnsOf(version).stream()
-                .filter(each -> each.hours().sinceMillis() <= atMillis
-                        && each.hours().sinceMillis() - fromMillis
-                                >= each.hours().lengthMillis());
-    }
-
-    /** Raising the setting revives none, so any of its values counts until it was changed, unless the merge was away all that time. */
-    private boolean outlasts(long fromMillis, long lost, long atMillis, List<Return> away) {
-        return IntStream.range(0, periods.size())
-                .filter(index -> periods.get(index).sinceMillis() <= atMillis)
-                .anyMatch(index -> {
-                    long end =
-                            index + 1 < periods.size() ? periods.get(index + 1).sinceMillis() : atMillis;
-                    boolean isOfAnother = index + 1 < periods.size()
-                            && away.stream()
-                                    .anyMatch(each -> each.droppedMillis()
-                                                    <= periods.get(index).sinceMillis()
-                                            && end <= each.hours().sinceMillis());
-                    long length = periods.get(index).lengthMillis();
-                    // No clock is asked about 0 hours.
-                    return !isOfAnother
-                            && Math.min(end, atMillis) - fromMillis
-                                    >= length + (length == 0 ? Math.min(lost, 1) : lost);
-                });
+        Merge merge = merges.get(version);
+        return merge.outlasts(Period::most, merge.savedMillis, lostMillis, atMillis);
     }
 }

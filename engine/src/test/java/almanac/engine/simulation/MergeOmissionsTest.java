@@ -17,7 +17,6 @@ import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.MergedRows;
 import almanac.format.cells.ColumnChange;
 import almanac.format.snapshot.Trail;
-import almanac.reference.KnownBug;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.util.List;
@@ -338,6 +337,44 @@ class MergeOmissionsTest {
         });
     }
 
+    /** The model judges this one. */
+    @Test
+    void norDoesOneThatWasOpenedBeforeTheTableWasMade() {
+        Scene.small(scene -> {
+            Ask ask = scene.upload(TABLE, "", "id,a", "k,2");
+            Scene.OpenUpload early = scene.open(ask.caller, ask);
+            scene.replace(MERGE, "id,a,b", "k,1,kept");
+            Ask removal = scene.auditor.ask(
+                    scene.ledger, new Intent.ChangeColumns(new ColumnChange(List.of(), List.of("b"), List.of())));
+            UploadResult removed = scene.call(engine -> Scene.changeColumns(engine, removal));
+            Ask undo = scene.auditor.ask(scene.ledger, new Intent.UndoColumns(removed.version(), removed.upload()));
+            scene.call(engine -> Scene.changeColumns(engine, undo));
+
+            assertConflict(early::finish, "whose removal was undone");
+            new Replies(scene.auditor).checkJustified(ask, ErrorCode.CONFLICT);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mergeCountsNoEditThatAReplaceHasEndedSinceItsBase(boolean takesRowOut) {
+        play(RECORDED, scene -> {
+            long base = scene.replace("", "id,a,b", "j,1,1", "k,1,1").version();
+            scene.patch("k", "a=2", "b=2");
+            Scene.OpenUpload same = scene.open("overwrite_edits=true", "id,a,b", "j,1,1", "k,1,1");
+            remove(scene, "b");
+            same.finish();
+
+            UploadResult merged = scene.replace(
+                    MERGE + "&delete_column=gone&allow_shrink=true&on_conflict=rebase&base=" + base,
+                    "id,a,gone",
+                    takesRowOut ? "k,,1" : "k,3,0");
+
+            assertThat(merged.edits().rebased()).isZero();
+            assertThat(scene.rows()).isEqualTo(takesRowOut ? List.of("j,1") : List.of("j,1", "k,3"));
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void undoHidesNoColumnThatHasBeenFilledSince(boolean byMerge) {
@@ -372,9 +409,9 @@ class MergeOmissionsTest {
 
     /** The hours end before the drop, between the new table and the restore, or not at all. */
     @ParameterizedTest
-    @CsvSource({"0, 13", "1, 13", "5, 9"})
-    void mergesOfADroppedTableComeBackWithTheirOwnDeadlines(double hours, String price) {
-        play(RECORDED, scene -> {
+    @CsvSource({"6, 0, 13", "6, 1, 13", "6, 5, 9", "7, 0, 13", "7, 1, 13", "7, 5, 9"})
+    void mergesOfADroppedTableComeBackWithTheirOwnDeadlines(int level, double hours, String price) {
+        Scene.atLevel(level, scene -> {
             scene.replace("", "id,price", "jug,12");
             setMergeHours(scene, hours);
             long version = scene.replace(MERGE, "id,price", "jug,9").version();
@@ -387,11 +424,10 @@ class MergeOmissionsTest {
         });
     }
 
-    /** The model judges these too. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void hoursOfAnotherTableOfTheNameEndNoneOfThem(boolean areRaisedAgain) {
-        Scene.atLevel(RECORDED, scene -> {
+    @CsvSource({"6, false", "6, true", "7, false", "7, true"})
+    void hoursOfAnotherTableOfTheNameEndNoneOfThem(int level, boolean areRaisedAgain) {
+        Scene.atLevel(level, scene -> {
             long version = mergeAndGiveTheNameToATableWithoutHours(scene, areRaisedAgain);
             scene.drop();
             scene.replace("", "id,price", "jug,12");
@@ -402,9 +438,8 @@ class MergeOmissionsTest {
     }
 
     @Test
-    @KnownBug("try-merges-2")
     void norDoTheyOnceTheRestoreIsTakenBackAndMadeAgain() {
-        play(RECORDED, scene -> {
+        Scene.atLevel(RECORDED, scene -> {
             long merged = mergeAndGiveTheNameToATableWithoutHours(scene, true);
             long restored = scene.restore(merged);
             scene.restore(restored - 1);
@@ -415,16 +450,30 @@ class MergeOmissionsTest {
     }
 
     @Test
-    @KnownBug("try-merges-2")
     void norDoTheyOnceTheDropHasLeftTheHistory() {
         Scene.withLateUndos(false, scene -> {
-            scene.auditor.stop();
             long merged = mergeAndGiveTheNameToATableWithoutHours(scene, true);
             scene.patch("jug", "price=8");
             scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS + 3000);
             scene.restore(merged);
             scene.replace("", "id,price", "jug,13");
             assertThat(scene.rows()).containsExactly("jug,9");
+        });
+    }
+
+    @Test
+    void mergesOfADroppedTableStillEndByItsHoursOnceTheDropHasLeftTheHistory() {
+        Scene.withLateUndos(false, scene -> {
+            scene.replace("", "id,price", "jug,12");
+            setMergeHours(scene, (double) Scene.SHORT_HISTORY_MILLIS / Scene.HOUR_MILLIS);
+            long merged = scene.replace(MERGE, "id,price", "jug,9").version();
+            scene.drop();
+            scene.replace("", "id,price", "jug,12");
+            scene.patch("jug", "price=8");
+            scene.outside.sleep(2 * Scene.SHORT_HISTORY_MILLIS + 3000);
+            scene.restore(merged);
+            scene.replace("", "id,price", "jug,13");
+            assertThat(scene.rows()).containsExactly("jug,13");
         });
     }
 
@@ -442,9 +491,9 @@ class MergeOmissionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void secondRestoreRevivesNoMergeThatItsOwnTableHasEnded(boolean isOfDroppedTable) {
-        play(RECORDED, scene -> {
+    @CsvSource({"6, false", "6, true", "7, false", "7, true"})
+    void secondRestoreRevivesNoMergeThatItsOwnTableHasEnded(int level, boolean isOfDroppedTable) {
+        Scene.atLevel(level, scene -> {
             scene.replace("", "id,price", "jug,12");
             long dropped = scene.replace(MERGE, "id,price", "jug,9").version();
             scene.drop();

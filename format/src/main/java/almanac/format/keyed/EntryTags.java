@@ -8,19 +8,20 @@ import almanac.format.bytes.Span;
 import almanac.format.bytes.Tagged;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The optional fields of an {@link Entry}. They are those of the key's last edit, and go wherever that edit's version goes. All
  * else carries them as bytes, and a lookup passes over them.
  *
- * @param unseenRow of a deletion that followed another edit of its key in one commit: a fingerprint of the row that it deleted, which no
- *     version has
+ * @param unseenRow of a deletion that followed another edit of its key in one commit: fingerprints of the row that it deleted, which no
+ *     version has, and of its cells
  */
 public record EntryTags(
         @Nullable Expiry expiry,
         @Nullable Author author,
-        @Nullable Long unseenRow) {
+        @Nullable List<Long> unseenRow) {
     public static final EntryTags NONE = new EntryTags(null, null, null);
 
     /** From this level on, a deletion may have an unseen row. */
@@ -85,8 +86,8 @@ public record EntryTags(
         return new EntryTags(expiry, null, null);
     }
 
-    public EntryTags withUnseenRow(long fingerprint) {
-        return new EntryTags(expiry, author, fingerprint);
+    public EntryTags withUnseenRow(List<Long> fingerprints) {
+        return new EntryTags(expiry, author, fingerprints);
     }
 
     /** Empty if there are none. */
@@ -98,7 +99,7 @@ public record EntryTags(
         new Tagged()
                 .with(EXPIRY_TAG, expiry, Expiry::encode)
                 .with(AUTHOR_TAG, author, Author::encode)
-                .with(UNSEEN_ROW_TAG, unseenRow, (print, to) -> to.number(print))
+                .with(UNSEEN_ROW_TAG, unseenRow, (prints, to) -> to.list(prints, (print, each) -> each.number(print)))
                 .encode(out);
         return out.toBytes();
     }
@@ -111,7 +112,7 @@ public record EntryTags(
         return new EntryTags(
                 tagged.get(EXPIRY_TAG, Expiry::decode),
                 tagged.get(AUTHOR_TAG, Author::decode),
-                tagged.get(UNSEEN_ROW_TAG, Decoder::number));
+                tagged.get(UNSEEN_ROW_TAG, from -> from.list(Decoder::number)));
     }
 
     /** Those of a stored entry. */

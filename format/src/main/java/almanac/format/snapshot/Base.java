@@ -36,9 +36,10 @@ public record Base(
     private static final int LINEAGE_TAG = 1;
     private static final int SYNC_NOTE_TAG = 2;
     private static final int OMISSIONS_TAG = 3;
+    private static final int LINES_TAG = 4;
 
     /** Of its {@link Tagged} fields, which include those of its content. */
-    private static final int LAST_TAG = OMISSIONS_TAG;
+    private static final int LAST_TAG = LINES_TAG;
 
     /** The history keeps so many files that folds and merges have written anew. Every base lists them. */
     private static final int MOST_PAST = 1000;
@@ -381,6 +382,7 @@ public record Base(
                 .with(LINEAGE_TAG, lineage, Lineage.unknown(version, replacedAt), Lineage::encode)
                 .with(SYNC_NOTE_TAG, lineage.deliveries().noteBesideTag(), (note, to) -> to.text(note))
                 .with(OMISSIONS_TAG, lineage.trail().omissions(), Omissions.NONE, Omissions::encode)
+                .with(LINES_TAG, lineage.standing().lines(), Lines::encode)
                 .encode(out);
         switch (content) {
             case Dropped(byte[] settings) -> out.flag(false).bytes(settings);
@@ -419,6 +421,7 @@ public record Base(
         }
         Lineage lineage = tagged.get(LINEAGE_TAG, unknown, from -> Lineage.decode(from, format))
                 .with(tagged.get(OMISSIONS_TAG, Omissions.NONE, Omissions::decode));
+        lineage = lineage.with(lineage.standing().with(tagged.get(LINES_TAG, Lines.NONE, Lines::decode)));
         String syncNote = tagged.get(SYNC_NOTE_TAG, Decoder::text);
         if (syncNote != null) {
             lineage = lineage.with(lineage.deliveries().noting(syncNote));

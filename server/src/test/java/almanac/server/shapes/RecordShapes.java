@@ -1,5 +1,6 @@
 package almanac.server.shapes;
 
+import almanac.format.snapshot.Lines;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -78,8 +79,10 @@ final class RecordShapes {
         }
     }
 
+    /** The formats know nothing of Jackson, so {@code Cbor} itself leaves out {@link Lines}. */
     private static boolean isOptional(Class<?> type, RecordComponent field) {
         return field.getAccessor().isAnnotationPresent(JsonInclude.class)
-                || type.isAnnotationPresent(JsonInclude.class);
+                || type.isAnnotationPresent(JsonInclude.class)
+                || field.getType() == Lines.class;
     }
 }
