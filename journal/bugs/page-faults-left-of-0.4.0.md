@@ -1,7 +1,7 @@
-# Three faults of the page of 0.4.0 are left
+# Three late faults of the page of 0.4.0
 
 Names: page-faults-left-of-0.4.0
-State: open
+State: open for the preview of a changed export. The other two are fixed
 
 ## Who found it
 
@@ -17,8 +17,8 @@ A tester of the web page, which is a model.
 
 ## Fix
 
-None was tried. Each needs a change of the engine or the API.
+A reviewed file's commit now lists its approver's token after its sender's. The page asks for the names that have a file in review, with `in_review=true` on the list of tables. None was tried for the preview.
 
 ## Test
 
-One for each in `reviews.js` and `exports.js`, marked `todo`.
+Two in `reviews.js`, which were marked `todo` until the fix, and one in `exports.js`, which still is.

@@ -132,7 +132,7 @@ export function reviews() {
     assert.match(text, new RegExp(`^${running.length}\\s+uploads running`, "m"));
   });
 
-  it("names who approved a file", { todo: "page-faults-left-of-0.4.0" }, async () => {
+  it("names who approved a file", async () => {
     const { token } = await cluster.call("POST", `${TENANT}/tokens`, { access: "write", name: "approver" });
     await cluster.call("POST", `${table}/replace?review=true`, NEXT);
     await visit(`#/tenants/acme/${name}/upload`, token);
@@ -143,7 +143,7 @@ export function reviews() {
     assert.match(await page.locator("tr", { has: button("Inspect version 1") }).innerText(), /approver/);
   });
 
-  it("lists a new table that waits in review", { todo: "page-faults-left-of-0.4.0" }, async () => {
+  it("lists a new table that waits in review", async () => {
     await cluster.call("POST", `${table}/replace?review=true`, NEXT);
     await visit("#/tenants/acme", writeToken);
     await see("Dropped tables");

@@ -152,7 +152,10 @@ async function described(table, commit) {
   const edited = ["edit", "expiry"].includes(commit.kind) ? commit.inserts + commit.deletes : 0;
   const changes = edited > 0 && edited <= MAX_NAMED_KEYS ? await table.changesIn(commit.version).catch(() => []) : [];
   const authored = commit.actor ? [commit] : changes;
-  const authors = authored.some(({ actor }) => actor) ? new Set(authored.map(authorOf)) : commit.token_names;
+  const approvers = commit.kind === "replace" ? commit.token_names.slice(1) : [];
+  const authors = authored.some(({ actor }) => actor)
+    ? new Set([...authored.map(authorOf), ...approvers])
+    : commit.token_names;
   const keys = [...new Set(changes.map(({ key }) => key))].map((key) => brief(key, MAX_KEY_CHARACTERS));
   return { ...commit, summary: await summaryOf(table, commit, keys.join(", ")), by: [...authors].join(", ") };
 }

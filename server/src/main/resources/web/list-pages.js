@@ -51,6 +51,11 @@ export async function tenantsPage() {
 export async function tablesPage(tenant) {
   const tables = await listAll(`${tenantPath(tenant)}/tables`, "tables");
   const list = searchableList(tables, "table", (name) => link(tenant, name));
+  /** @type {Listed[]} */
+  const inReview = await listAll(`${tenantPath(tenant)}/tables`, "tables", { in_review: true });
+  const unmade = inReview
+    .filter(({ name }) => !tables.some((table) => table.name === name))
+    .map(({ name }) => card(name, link(tenant, name, "upload"), "Its first file waits for review"));
   /** @type {Latest<Listed[]>} */
   const dropped = new Latest();
   const loadDropped = () => dropped.load(() => listAll(`${tenantPath(tenant)}/tables`, "tables", { dropped: true }));
@@ -66,6 +71,7 @@ export async function tablesPage(tenant) {
           mayManage() && element("a", { href: `#/tokens/${encodeURIComponent(tenant)}`, class: "button" }, "Tokens"),
           mayWrite() && button("New table", () => createTable(tenant), NEW),
         ),
+        unmade.length > 0 && element("div", "cards", unmade),
         tables.length > 0 ? [list(), hint()] : emptyState("No tables yet", hint()),
         element(
           "details",

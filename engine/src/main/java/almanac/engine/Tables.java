@@ -27,6 +27,7 @@ import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.KeyedWrites;
 import almanac.engine.protocol.ManyEdits;
 import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.UploadHead;
 import almanac.engine.protocol.Writes;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.tenant.Grant;
@@ -47,8 +48,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -241,6 +244,16 @@ public final class Tables {
 
     public Page<Listed> list(String tenant, Grant reader, @Nullable String cursor, int limit) {
         return list(tenant, reader, cursor, limit, pointer -> pointer.get().exists());
+    }
+
+    /** Some may be only names, whose first file waits. */
+    public Page<Listed> listInReview(String tenant, Grant reader, @Nullable String cursor, int limit) {
+        node.catalog().sync();
+        Set<String> names = UploadHead.all(node.catalog()).stream()
+                .filter(UploadHead::isInReview)
+                .map(head -> head.table().toString())
+                .collect(Collectors.toSet());
+        return list(tenant, reader, cursor, limit, pointer -> names.contains(pointer.name()));
     }
 
     /** Only the settings in its base tell a dropped table from one of an earlier tenant of that name. */

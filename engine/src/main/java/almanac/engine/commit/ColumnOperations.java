@@ -62,6 +62,7 @@ record ColumnOperations(Node node, History history, Draft draft, DraftPlacement 
         draft.replace(
                 Commit.Kind.COLUMNS,
                 operation.request(),
+                null,
                 operation.upload(),
                 content.file().rows(),
                 null,

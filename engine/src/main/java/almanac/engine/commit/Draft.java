@@ -44,6 +44,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a table's next snapshot, with the outcomes and the other records that go into the same swap. */
@@ -267,13 +268,18 @@ final class Draft implements AutoCloseable {
 
     /** Makes the next version from an empty base. Without a request, the cluster itself does that. */
     void replace(Commit.Kind kind, @Nullable Request request, Base base) {
-        replace(kind, request, 0, 0, null, null, base, List.of());
+        replace(kind, request, null, 0, 0, null, null, base, List.of());
     }
 
-    /** The same for an upload, whose reply counts so many rows. */
+    /**
+     * The same for an upload, whose reply counts so many rows.
+     *
+     * @param approver the credential that approved its review. The history names it after the sender
+     */
     void replace(
             Commit.Kind kind,
             @Nullable Request request,
+            @Nullable String approver,
             long upload,
             long rows,
             @Nullable FileChanges changes,
@@ -281,11 +287,14 @@ final class Draft implements AutoCloseable {
             Base base,
             List<Run> edits) {
         long now = node.scheduler().wallMillis();
+        String sender = request == null ? Grant.ADMIN.token() : request.token();
         Commit commit = new Commit(
                 kind,
                 revision,
                 now,
-                List.of(request == null ? Grant.ADMIN.token() : request.token()),
+                Stream.of(sender, approver == null ? sender : Grant.tokenOf(approver))
+                        .distinct()
+                        .toList(),
                 upload,
                 rows,
                 changes,
@@ -314,6 +323,7 @@ final class Draft implements AutoCloseable {
         Base base = table.base().jump(recovered.get().version());
         replace(
                 Commit.Kind.RECOVER,
+                null,
                 null,
                 0,
                 0,

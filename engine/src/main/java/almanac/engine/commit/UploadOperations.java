@@ -439,6 +439,7 @@ final class UploadOperations {
         draft.replace(
                 restores ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
                 upload.request(),
+                upload.progress().approvedBy(),
                 upload.id(),
                 UploadResult.rowsOf(upload, replacement),
                 replacement.knownChanges(),

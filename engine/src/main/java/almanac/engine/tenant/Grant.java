@@ -54,6 +54,11 @@ public record Grant(
         return adminMark != null ? adminMark : token;
     }
 
+    /** The id of the token that has this {@link #credential}. */
+    public static String tokenOf(String credential) {
+        return credential.startsWith(ADMIN.token + ".") ? ADMIN.token : credential;
+    }
+
     /** For what belongs to the tenant as a whole. A listing must also leave out the tables that it doesn't cover. */
     public void require(String ofTenant, Access wanted) {
         if (access.compareTo(wanted) < 0 || (tenant != null && !tenant.equals(ofTenant))) {

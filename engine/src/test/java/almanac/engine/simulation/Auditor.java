@@ -294,7 +294,10 @@ final class Auditor {
             if (commit.kind() == Commit.Kind.REPLACE && !opened.containsKey(commit.upload())) {
                 open(openedByItsCommit(table));
             }
-            commit.tokens().forEach(token -> commit(asks.get(token), table));
+            // An upload's second token is its approver's.
+            commit.tokens().stream()
+                    .limit(commit.kind() == Commit.Kind.REPLACE ? 1 : Long.MAX_VALUE)
+                    .forEach(token -> commit(asks.get(token), table));
             if (commit.kind() == Commit.Kind.EXPIRY) {
                 expire(ledger, table);
             }

@@ -276,11 +276,13 @@ final class HistoryRoutes {
         }
     }
 
-    /** With no token unless the commit had just one. */
+    /** With no token if several made its edits. An upload's is its sender's. */
     private static EntryTags.Author authorOf(Commit commit) {
         return new EntryTags.Author(
                 commit.wallMillis(),
-                commit.tokens().size() == 1 ? commit.tokens().getFirst() : "",
+                commit.tokens().size() == 1 || commit.kind() == Commit.Kind.REPLACE
+                        ? commit.tokens().getFirst()
+                        : "",
                 commit.actor());
     }
 

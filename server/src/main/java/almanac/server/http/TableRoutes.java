@@ -63,7 +63,7 @@ final class TableRoutes {
                         .atBuilder(),
                 Route.of(HttpMethod.GET, Route.TENANT + "/tables", Route.Guard.READ, this::list)
                         .taking(Route.PAGING)
-                        .taking("dropped"),
+                        .taking("dropped", "in_review"),
                 Route.of(HttpMethod.GET, Route.TABLE + "/inspect", Route.Guard.ADMIN, this::inspect)
                         .atBuilder());
     }
@@ -250,9 +250,16 @@ final class TableRoutes {
         String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
         boolean dropped = exchange.options().flag("dropped", false);
+        boolean inReview = exchange.options().flag("in_review", false);
+        if (dropped && inReview) {
+            throw ErrorCode.INVALID_REQUEST.because("Ask for dropped or for in_review, but not for both.");
+        }
         return exchange.run(
                 () -> {
                     engine.tenants().require(tenant);
+                    if (inReview) {
+                        return engine.tables().listInReview(tenant, exchange.grant(), cursor, limit);
+                    }
                     return dropped
                             ? engine.tables().listDropped(tenant, exchange.grant(), cursor, limit)
                             : withActivity(tenant, engine.tables().list(tenant, exchange.grant(), cursor, limit));
