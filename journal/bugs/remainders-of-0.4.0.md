@@ -1,6 +1,6 @@
 # What earlier fixes and tests left of losses, wrong answers and leaks
 
-Names: force-without-an-end, force-outlives-its-cause, folder-tags, old merges, old edits, undo-leaves-a-settled-edit, r5-client-4, hidden-edit-presumed-agreed, rules changed without a level, false "Node stopped", usage is off, merge stamps, lent copy, erasure-ends-beside-spared-files, follower-deleted-a-lost-fork, r5-vclient-6, simulation's memory
+Names: force-without-an-end, force-outlives-its-cause, folder-tags, old merges, old edits, undo-leaves-a-settled-edit, r5-client-4, hidden-edit-presumed-agreed, rules changed without a level, false "Node stopped", usage is off, merge stamps, remote forwarding, erasure-ends-beside-spared-files, follower-deleted-a-lost-fork, r5-vclient-6, simulation's memory
 State: open
 
 ## Who found it
@@ -21,7 +21,7 @@ A model collected these by reading the journal. Another checked them against the
 | [False "Node stopped"](../testing-of-0.4.0-edits.md) | A large request gets that 503 when a ping takes over 700 ms | Open. Its retry is safe |
 | [Usage is off](../testing-of-0.4.0-lookups.md) | A planned stop loses its last second's keys, a refused `BATCH` isn't `throttled`, retries count twice, and a removed node takes its counts with it | Open |
 | [Merge stamps](../standing-merges.md) | A table that only gets merges keeps a stamp for each key that it ever had, until a replace or a purge | Open |
-| [Lent copy](../leads.md) | After an interrupted restart a table keeps its second copy, and the verdict doesn't name it | Open |
+| [Remote forwarding](../testing-of-0.4.0-zones.md) | A node that restarts in a cut may get a newer version from another remote zone, and then needs that zone for the table | Open |
 | [erasure-ends-beside-spared-files](erasure-ends-beside-spared-files.md) | A table that has been unreadable since before an upgrade keeps all erasures pending | Open |
 | [follower-deleted-a-lost-fork](follower-deleted-a-lost-fork.md) | The backups of a lost fork keep purged rows until the operator deletes them | Open |
 | [r5-vclient-6](r5-vclient-6.md) | `Csv.ofOutput` leaks descriptors on early builds of Java 17 | Open |
@@ -30,7 +30,7 @@ A model collected these by reading the journal. Another checked them against the
 These have pages and tests of their own, and are open too: [edit-that-repeats-an-odd-file](edit-that-repeats-an-odd-file.md), [r2-vlate-1](r2-vlate-1.md), [old-note-misses-its-clash](old-note-misses-its-clash.md),
 [admins-retry-in-the-next-tenant](admins-retry-in-the-next-tenant.md) and [damaged-pack-without-a-label](damaged-pack-holds-up-erasures.md).
 
-These are fixed: [usage-of-a-former-tenant](usage-of-a-former-tenant.md), [the tokens of 0.3.0's managers](tokens-outlast-their-manager.md) and [the lease of a suspended machine](lease-stands-still-in-suspension.md).
+These are fixed: [the lent copy](commands-take-silence-for-consent.md), [usage-of-a-former-tenant](usage-of-a-former-tenant.md), [the tokens of 0.3.0's managers](tokens-outlast-their-manager.md) and [the lease of a suspended machine](lease-stands-still-in-suspension.md).
 
 ## Test
 

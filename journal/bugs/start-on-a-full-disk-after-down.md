@@ -1,7 +1,7 @@
-# After `almanac down`, a node can't start on a full disk
+# After `almanac down`, a node couldn't start on a full disk
 
 Names: faults4-3
-State: open
+State: fixed
 
 ## Who found it
 
@@ -13,12 +13,18 @@ The node exited with "No space left on device". After SIGTERM it starts on the s
 
 ## Cause
 
-A node writes its pid over the old file, so as to need no room. `LocalCluster.stop` deletes that file.
+A node writes its pid over the old file, so as to need no room. `LocalCluster.stop` deleted that file.
 
 ## Fix
 
-None was tried. The file could stay, or the node could start without it.
+The file stays, as it does after SIGTERM. It counts only while its owner holds the folder's lock. A new pid file is also synced, since a power cut could leave it empty and without a block. That is the likely cause of the other sighting, but was not shown.
+
+A node that has never run in a folder still needs one free block there.
 
 ## Test
 
-`LeftoversOfCommandsTest.downKeepsTheBlockThatAStartOnAFullDiskNeeds`, which is expected to fail. It fills no disk, and asks for the first of those cures.
+`LeftoversOfCommandsTest.downKeepsTheBlockThatAStartOnAFullDiskNeeds`. It fills no disk, but the tester's script does.
+
+## Cost
+
+One sync at a node's first start.

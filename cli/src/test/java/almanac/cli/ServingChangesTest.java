@@ -14,6 +14,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
+import almanac.server.config.Secrets;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.ClusterCalls;
 import almanac.server.node.OperatorMap;
@@ -123,6 +124,59 @@ class ServingChangesTest {
     }
 
     @Test
+    void joinWaitsForARotationAndItsRerunStartsTheMemberThatItLeftUnstarted() throws Exception {
+        String join = "join --roles serve --dir other --secret-file data/cluster.secret --url "
+                + cluster.config().nodes().getFirst().url();
+        cluster.config().secretFile().offerNew();
+        awaitSecretsRead();
+        assertThat(almanac.run(join + " --no-start").err()).contains("is being rotated");
+        cluster.config().secretFile().retireOld();
+        awaitSecretsRead();
+
+        assertThat(almanac.ok(join + " --no-start").out()).contains("Joined as serve-3");
+        try {
+            assertThat(almanac.ok(join).out()).contains("Joined as serve-3");
+        } finally {
+            almanac.run("down --dir other");
+        }
+    }
+
+    private void awaitSecretsRead() throws Exception {
+        try (ClusterCalls calls = new ClusterCalls(cluster.config(), PeerNetwork.forOperator(cluster.config()))) {
+            Installation.await(
+                    "the leader has read the secrets", () -> !calls.hasOtherSecretsThan(Secrets.of(cluster.config())));
+        }
+    }
+
+    @Test
+    void drainWaitsForAnUploadThatTheNodePassesOn() throws Exception {
+        ClusterConfig config = cluster.config();
+        try (ClusterCalls calls = new ClusterCalls(config, PeerNetwork.forOperator(config))) {
+            try (Socket _ = beginUploadAt(config.node("serve-2"))) {
+                calls.request(new Requests.Drain("serve-2", false));
+                Installation.await("its copy has gone", () -> !holders().contains("serve-2"));
+
+                assertThat(calls.outlook().waits())
+                        .anyMatch(wait -> wait.text().equals("serve-2 has yet to finish its uploads."));
+            }
+            almanac.ok("cluster drain --dir data serve-2");
+        }
+    }
+
+    private Socket beginUploadAt(NodeConfig node) throws Exception {
+        Socket upload = new Socket(node.host(), node.url().getPort());
+        upload.getOutputStream()
+                .write(("POST /v1/tenants/acme/tables/u/replace HTTP/1.1\r\nHost: almanac\r\nAuthorization: Bearer "
+                                + cluster.config().adminToken() + "\r\nContent-Length: 100000000\r\n\r\nk,v\n")
+                        .getBytes(UTF_8));
+        Installation.await(
+                "the upload runs",
+                () -> almanac.run("status --json --dir data").json().findValues("running_uploads").stream()
+                        .anyMatch(count -> count.asInt() > 0));
+        return upload;
+    }
+
+    @Test
     void nodeJoinsWithTheSecretAloneAndOutlivesAChangeFromAFolderThatLacksIt() throws Exception {
         String join = "join --roles serve --dir other --url "
                 + cluster.config().nodes().getFirst().url();
@@ -159,15 +213,7 @@ class ServingChangesTest {
         ClusterConfig config = LocalCluster.open(cluster.config().folder()).config();
         NodeConfig builder = config.node("build-1");
         Installation.Running removal;
-        try (Socket upload = new Socket(builder.host(), builder.url().getPort())) {
-            upload.getOutputStream()
-                    .write(("POST /v1/tenants/acme/tables/u/replace HTTP/1.1\r\nHost: almanac\r\nAuthorization: Bearer "
-                                    + config.adminToken() + "\r\nContent-Length: 100000000\r\n\r\nk,v\n")
-                            .getBytes(UTF_8));
-            Installation.await(
-                    "the upload runs",
-                    () -> almanac.run("status --json --dir data").json().findValues("running_uploads").stream()
-                            .anyMatch(count -> count.asInt() > 0));
+        try (Socket _ = beginUploadAt(builder)) {
             removal = almanac.start("cluster remove --dir data build-1");
             Installation.await("it drains", () -> map.read().of(Draining.FAMILY).containsKey("build-1"));
             changeASetting();

@@ -1,10 +1,12 @@
 package almanac.cli.cluster;
 
+import almanac.engine.catalog.Membership;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterException;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Ports;
+import almanac.server.config.Secrets;
 import almanac.server.net.PeerNetwork;
 import almanac.server.net.UnsafeNetworkException;
 import almanac.server.node.ClusterCalls;
@@ -14,6 +16,8 @@ import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +30,10 @@ public final class Joining {
      *
      * @param seed has the folder, with the secret in it, and a node to ask
      * @param firstPort null for the ports after those of the host's other members
+     * @param starts whether the caller starts the node, and so can finish a join that was interrupted just before that
      */
-    public static NodeConfig enter(ClusterConfig seed, ClusterFiles.Member member, @Nullable Integer firstPort)
+    public static NodeConfig enter(
+            ClusterConfig seed, ClusterFiles.Member member, @Nullable Integer firstPort, boolean starts)
             throws IOException {
         try (ClusterCalls calls = new ClusterCalls(seed, PeerNetwork.forOperator(seed))) {
             ClusterCalls.Welcome welcome = calls.welcome();
@@ -40,6 +46,20 @@ public final class Joining {
                                     .toList(),
                             welcome.settings())
                     : LocalCluster.open(seed.folder()).config();
+            for (NodeConfig left : ClusterFiles.neverStarted(file, member)) {
+                Optional<Membership.Entry> entered = welcome.members().find(left.id());
+                if (entered.filter(entry -> !NodeConfig.of(entry).url().equals(left.url()))
+                        .isPresent()) {
+                    // Another machine has taken its id since.
+                    file = file.without(left.id());
+                } else if (starts
+                        && entered.equals(Optional.of(left.entry()))
+                        && !Ports.isListening(left)
+                        && (firstPort == null || firstPort == left.url().getPort())
+                        && Objects.equals(left.zone(), member.zone())) {
+                    return left;
+                }
+            }
             NodeConfig node = ClusterFiles.next(file.beside(welcome.members()), member, firstPort);
             Ports.requireFree(node);
             // It fails as the node's start would, without a certificate.
@@ -51,6 +71,10 @@ public final class Joining {
                             "that node missed a rotation of the admin token. Copy admin.token to it, or give another node's URL");
                 }
                 file.adminTokenFile().set(adminToken);
+            }
+            if (calls.hasOtherSecretsThan(Secrets.of(file))) {
+                throw new ClusterException(
+                        "the cluster's secret or admin token is being rotated, or this folder's is out of date. Finish the rotation, by running it again if it was interrupted, and join with the new files");
             }
             return MemberChanges.enter(file, node, calls).node(node.id());
         } catch (UnsafeNetworkException e) {

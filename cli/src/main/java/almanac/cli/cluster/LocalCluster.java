@@ -36,7 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+
+    /** For a node's hand-over, which follows its notice. */
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+
     private static final Duration PORTS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -157,12 +160,12 @@ public final class LocalCluster {
             process.ifPresent(ProcessHandle::destroy);
             running += process.isPresent() ? 1 : 0;
         }
-        long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+        long deadlineNanos =
+                System.nanoTime() + STOP_TIMEOUT.plus(config.stopNotice()).toNanos();
         for (NodeConfig node : nodes) {
             if (!awaitExit(node, deadlineNanos)) {
                 kill(node);
             }
-            Files.deleteIfExists(config.folderOf(node).resolve("pid"));
         }
         return running;
     }

@@ -81,7 +81,7 @@ public final class MemberChanges implements AutoCloseable {
 
     /** The file comes first, so that an interrupted command leaves no member that nothing can start. */
     static ClusterConfig enter(ClusterConfig file, NodeConfig node, ClusterCalls calls) throws IOException {
-        ClusterConfig next = file.plus(node);
+        ClusterConfig next = file.without(node.id()).plus(node);
         next.write();
         try {
             calls.request(new Requests.Add(node.entry()));
@@ -218,7 +218,7 @@ public final class MemberChanges implements AutoCloseable {
                 Token replaced = Token.ofReplacedAdmin(old);
                 map.set(Token.FAMILY, replaced.grant().credential(), replaced);
             };
-            new Rotation(cluster, machines, log, revoke).run(cluster.adminTokenFile(), _ -> {});
+            new Rotation(this::inService, machines, log, revoke).run(cluster.adminTokenFile(), _ -> {});
         }
     }
 
@@ -229,12 +229,11 @@ public final class MemberChanges implements AutoCloseable {
 
     /** Restarts the pointer nodes, one at a time. */
     public void rotateSecret() throws IOException, InterruptedException {
-        ClusterConfig cluster = inService();
         nameThoseAway("the new cluster.secret");
-        new Rotation(cluster, machines, log, _ -> {})
+        new Rotation(this::inService, machines, log, _ -> {})
                 .run(
-                        cluster.secretFile(),
-                        now -> new RollingRestart(machines, now, calls, force, Scope.CHANGED).roll(cluster));
+                        processes.readFile().secretFile(),
+                        now -> new RollingRestart(machines, now, calls, force, Scope.CHANGED).roll(inService()));
     }
 
     private void nameThoseAway(String lacked) {

@@ -8,6 +8,7 @@ import almanac.server.config.Secrets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Replaces a secret in a running cluster. All nodes accept the new one before any uses it, and all use it before any refuses
@@ -15,15 +16,15 @@ import java.util.function.Consumer;
  * leaked meanwhile.
  */
 final class Rotation {
-    private final ClusterConfig cluster;
+    private final Supplier<ClusterConfig> members;
     private final Machines machines;
     private final Consumer<String> log;
     private final Consumer<String> revoke;
 
     /** {@code revoke} gets the old secret once all nodes use the new one, to stop what was begun with it. */
-    Rotation(ClusterConfig cluster, Machines machines, Consumer<String> log, Consumer<String> revoke) {
+    Rotation(Supplier<ClusterConfig> members, Machines machines, Consumer<String> log, Consumer<String> revoke) {
         this.revoke = revoke;
-        this.cluster = cluster;
+        this.members = members;
         this.machines = machines;
         this.log = log;
     }
@@ -54,6 +55,8 @@ final class Rotation {
     }
 
     private Watch distribute(Path file) throws IOException, InterruptedException {
+        // A machine may have joined just as the rotation began.
+        ClusterConfig cluster = members.get();
         machines.distribute(cluster, file);
         Watch watch = new Watch(cluster, machines, log);
         String digest = Secrets.of(cluster).digest();

@@ -14,8 +14,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,7 +30,18 @@ final class Watch {
     private static final ClientOptions BRIEF = ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(3));
 
     /** Each node's entry in a status. One that isn't there has every field missing. */
-    record Status(JsonTree json) {
+    record Status(JsonTree json, long atNanos) {
+        /** Whether a node gave it. */
+        boolean isAnswer() {
+            return !json.path("verdict").asString("").isEmpty();
+        }
+
+        /** Whether the node's process began after that time of {@link System#nanoTime}. Those of 0.4.0 don't tell. */
+        Optional<Boolean> hasStartedSince(NodeConfig node, long nanos) {
+            long uptimeMillis = of(node).at("/config/uptime_ms").asLong(-1);
+            return uptimeMillis < 0 ? Optional.empty() : Optional.of(atNanos - 1_000_000 * uptimeMillis - nanos > 0);
+        }
+
         JsonTree of(NodeConfig node) {
             return json.path("nodes")
                     .valueStream()
@@ -39,8 +52,7 @@ final class Watch {
 
         /** Whether this is a status, and the node is no member in it. */
         boolean lacks(NodeConfig node) {
-            return !json.path("verdict").asString("").isEmpty()
-                    && of(node).path("id").asString("").isEmpty();
+            return isAnswer() && of(node).path("id").asString("").isEmpty();
         }
 
         boolean says(NodeConfig node, String flag) {
@@ -101,12 +113,23 @@ final class Watch {
             if (Ports.isListening(node)) {
                 return new Status(
                         clients.computeIfAbsent(node.url(), url -> Almanac.connect(List.of(url), adminToken, options))
-                                .status());
+                                .status(),
+                        System.nanoTime());
             }
         } catch (UnavailableException _) {
-            // As good as down.
+            // It may be paused, overloaded or cut off.
         }
-        return new Status(JsonTree.parse("{}"));
+        return new Status(JsonTree.parse("{}"), System.nanoTime());
+    }
+
+    /** The same, or else as the first of the others that answers sees it. Empty if none does. */
+    Status about(NodeConfig node, ClusterConfig members) {
+        Status status = seenBy(node);
+        for (Iterator<NodeConfig> others = members.without(node.id()).nodes().iterator();
+                !status.isAnswer() && others.hasNext(); ) {
+            status = seenBy(others.next());
+        }
+        return status;
     }
 
     void await(String what, Condition condition) throws IOException, InterruptedException {

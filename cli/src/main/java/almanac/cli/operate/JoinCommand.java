@@ -92,7 +92,7 @@ public final class JoinCommand implements Callable<Integer> {
                 List.of(new NodeConfig(url.getAuthority(), List.of(), url, "", null, null, null, null, null)),
                 Map.of(ClusterConfig.TLS, Boolean.toString(url.getScheme().equals("https"))));
         provideSecret(seed);
-        NodeConfig node = Joining.enter(seed, member, port);
+        NodeConfig node = Joining.enter(seed, member, port, !noStart);
         if (!noStart) {
             Joining.start(seed.folder(), node, output::remark);
         }

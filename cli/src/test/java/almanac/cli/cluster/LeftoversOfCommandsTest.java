@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Membership;
 import almanac.engine.core.Role;
-import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
@@ -26,7 +25,6 @@ class LeftoversOfCommandsTest {
     }
 
     @Test
-    @KnownBug("roll4-2")
     void rerunOfAJoinTakesUpTheEntryThatTheMapNeverGot() {
         Membership members = new Membership(
                 0, List.of(file.nodes().getFirst().entry()), List.of("node-1"), file.stores(), List.of());
@@ -40,7 +38,6 @@ class LeftoversOfCommandsTest {
 
     /** A node writes its pid over the old one, so as to need no free block. */
     @Test
-    @KnownBug("faults4-3")
     void downKeepsTheBlockThatAStartOnAFullDiskNeeds() throws Exception {
         Path pid =
                 Files.createDirectories(file.folderOf(file.nodes().getFirst())).resolve("pid");

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.core.Role;
-import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
@@ -53,7 +52,6 @@ class SilentNodesTest {
     }
 
     @Test
-    @KnownBug("roll4-1")
     void nodeThatWasOutOfReachForAMomentIsStillRestarted() throws Exception {
         byte[] status = """
                 {"verdict":"ok","nodes":[{"id":"%s","up":true,"config":{"own_digest":"%s","needs_restart":true}}]}
@@ -79,7 +77,6 @@ class SilentNodesTest {
     }
 
     @Test
-    @KnownBug("roll4-3")
     void nodeThatDoesNotAnswerIsNotCalledSafeToStop() throws Exception {
         server.createContext("/", HttpExchange::close);
         listen();
@@ -91,7 +88,7 @@ class SilentNodesTest {
         Thread.ofPlatform().daemon().start(command);
 
         try {
-            assertThatThrownBy(() -> command.get(45, TimeUnit.SECONDS), "prepare-stop fails, or goes on waiting");
+            assertThatThrownBy(() -> command.get(15, TimeUnit.SECONDS), "prepare-stop fails, or goes on waiting");
         } finally {
             command.cancel(true);
         }

@@ -2,6 +2,7 @@ package almanac.engine.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.TableName;
@@ -166,8 +167,8 @@ final class Dormancy {
     }
 
     /** After the first loads, which it would only hold up. */
-    void keepReserve() {
-        new Reserve(shelving, files, copies).start();
+    void keepReserve(Catalog catalog) {
+        new Reserve(shelving, files, copies, catalog).start();
     }
 
     int count() {

@@ -169,7 +169,7 @@ final class Follower {
                 dormancy.count(),
                 behind.size());
         readiness.require(restless.atOnce());
-        dormancy.keepReserve();
+        dormancy.keepReserve(catalog);
         dormancy.lookAgain();
         wakeOnceSettled(restless.soon());
         phase = Phase.WOKEN;

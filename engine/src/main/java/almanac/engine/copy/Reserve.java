@@ -1,12 +1,13 @@
 package almanac.engine.copy;
 
+import almanac.engine.catalog.Catalog;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Tasks;
 import java.util.Iterator;
 
 /**
  * Keeps copies that are awake on the shelf too, so that a next process needs no store for them. Usually it takes those that have not
- * changed for a while, which is what makes a restart quick. While the store is down it takes all, since a next process could get them nowhere
+ * changed for a while, which is what makes a restart quick. While the store is down or the feed is silent it takes all, since a next process could get them nowhere
  * else. No pointer moves meanwhile, so each is written once. See journal/dormant-copies.md. Tasks only.
  */
 final class Reserve {
@@ -27,9 +28,11 @@ final class Reserve {
     private final Shelving shelving;
     private final CopyFiles files;
     private final HeldCopies copies;
+    private final Catalog catalog;
     private long nextRoundMillis;
 
-    Reserve(Shelving shelving, CopyFiles files, HeldCopies copies) {
+    Reserve(Shelving shelving, CopyFiles files, HeldCopies copies, Catalog catalog) {
+        this.catalog = catalog;
         this.scheduler = files.scheduler();
         this.shelving = shelving;
         this.files = files;
@@ -41,13 +44,18 @@ final class Reserve {
     void start() {
         Tasks.repeat(scheduler, "keep copies for a restart", PAUSE_MILLIS, () -> {
             long now = scheduler.monotonicMillis();
-            if (!files.store().seemsUp()) {
+            if (!storeSeemsUp()) {
                 keep(Long.MAX_VALUE, false);
             } else if (now >= nextRoundMillis) {
                 nextRoundMillis = now + ROUND_MILLIS;
                 keep(now - UNCHANGED_MILLIS, true);
             }
         });
+    }
+
+    /** A node that is cut off has no reason to call the store, and so a bucket would seem up throughout. */
+    private boolean storeSeemsUp() {
+        return files.store().seemsUp() && catalog.isFollowing();
     }
 
     /** Those that last changed before that time. It stops if the store comes or goes. */
@@ -57,7 +65,7 @@ final class Reserve {
                         .filter(copy -> isDue(copy, beforeMillis))
                         .toList())
                 .iterator();
-        while (left.hasNext() && files.store().seemsUp() == storeIsUp) {
+        while (left.hasNext() && storeSeemsUp() == storeIsUp) {
             if (storeIsUp) {
                 scheduler.sleep(BATCH_PAUSE_MILLIS);
                 if (shelving.disk().usableBytes() < LEAST_FREE_BYTES) {

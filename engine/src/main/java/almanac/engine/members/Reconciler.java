@@ -206,7 +206,7 @@ public final class Reconciler {
 
     private Optional<Wait> workOf(Entry member) {
         String id = member.id();
-        if (member.has(Role.BUILD) && survey.mayRunUploads(id)) {
+        if (survey.mayRunUploads(id)) {
             return Optional.of(new Wait(id, id + " has yet to finish its uploads.", false));
         }
         List<TableName> tables = member.has(Role.SERVE)

@@ -45,6 +45,9 @@ public final class Balancer {
     private static final int AT_ONCE = 32;
     private static final long ASK_MILLIS = 1000;
 
+    /** No command waits longer for one step. */
+    private static final long ABANDONED_RESTART_MILLIS = 24 * 60 * 60 * 1000;
+
     /** Planning goes over every table. Their sizes drift slowly, so for those alone it is done only once in so many rounds. */
     private static final int MOST_SKIPPED_ROUNDS = 11;
 
@@ -71,6 +74,11 @@ public final class Balancer {
 
     private int skippedRounds;
 
+    /** The generation of the {@link Restarting} record, and when this node first saw it. */
+    private long restartGeneration;
+
+    private long restartSeenMillis;
+
     public Balancer(Node node, Cleaner cleaner) {
         this.node = node;
         this.cleaner = cleaner;
@@ -81,9 +89,21 @@ public final class Balancer {
         Tasks.repeat(node.scheduler(), "balance", Math.min(5000, node.settings().cleaningMillis()), () -> {
             List<UsableNodes.Side> sides = usableNodes.look();
             if (cleaner.isOnDuty() && node.catalog().isFollowing()) {
+                endAbandonedRestart();
                 round(sides);
             }
         });
+    }
+
+    /** An interrupted command, or a script's last {@code prepare-stop}, would leave the second copies for good. */
+    private void endAbandonedRestart() {
+        Versioned<Restarting> record = node.catalog().read(Restarting.FAMILY, "");
+        if (record.generation() != restartGeneration) {
+            restartGeneration = record.generation();
+            restartSeenMillis = node.nowMillis();
+        } else if (record.value() != null && node.nowMillis() - restartSeenMillis > ABANDONED_RESTART_MILLIS) {
+            node.catalog().swap(new Transaction().replace(record, null));
+        }
     }
 
     private void round(List<UsableNodes.Side> sides) {

@@ -328,7 +328,6 @@ class RemoteZonesTest {
     }
 
     @Test
-    @KnownBug("oper4-7")
     void zoneOfAClusterOnABucketAnswersAgainAfterARestartEarlyInACut() {
         withTable(1, scene -> {
             scene.cluster.objects.isProbed = false;

@@ -13,6 +13,7 @@ import almanac.server.disk.Disk;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -195,6 +196,11 @@ public record ClusterConfig(
 
     public Policy policy() {
         return new Policy((int) setting("pointer_voters", 0), 1000 * setting("replace_after_seconds", 600));
+    }
+
+    /** How long a node that is stopping goes on answering, if a balancer watches it. */
+    public Duration stopNotice() {
+        return Duration.ofSeconds(setting("stop_notice_seconds", 10));
     }
 
     public RemoteZones remoteZones() {

@@ -2,6 +2,7 @@ package almanac.server.config;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -61,15 +64,22 @@ public final class ClusterFiles {
     }
 
     /** A node to add to the members, with an id that was never used. Its ports follow those of its host unless one is given. */
-    public static NodeConfig next(ClusterConfig cluster, Member member, @Nullable Integer firstPort) {
-        List<String> retired = requireNonNull(cluster.membership()).retired();
-        String id = IntStream.iterate(1, number -> number + 1)
-                .mapToObj(number -> member.kind() + "-" + number)
-                .filter(name ->
-                        cluster.nodes().stream().noneMatch(node -> node.id().equals(name)))
-                .filter(name -> !retired.contains(name)
-                        && Files.notExists(cluster.folder().resolve(name)))
-                .findFirst()
+    public static NodeConfig next(ClusterConfig known, Member member, @Nullable Integer firstPort) {
+        Membership members = requireNonNull(known.membership());
+        // An interrupted command leaves its node in the file alone.
+        Optional<String> leftover = neverStarted(known, member).stream()
+                .map(NodeConfig::id)
+                .filter(id -> members.find(id).isEmpty())
+                .findFirst();
+        ClusterConfig cluster = leftover.map(known::without).orElse(known);
+        List<String> retired = members.retired();
+        String id = leftover.or(() -> IntStream.iterate(1, number -> number + 1)
+                        .mapToObj(number -> member.kind() + "-" + number)
+                        .filter(name -> cluster.nodes().stream()
+                                .noneMatch(node -> node.id().equals(name)))
+                        .filter(name -> !retired.contains(name)
+                                && Files.notExists(cluster.folder().resolve(name)))
+                        .findFirst())
                 .orElseThrow();
         Ports ports =
                 firstPort == null ? Ports.after(cluster.nodes(), member.host()) : new Ports(member.host(), firstPort);
@@ -103,5 +113,14 @@ public final class ClusterFiles {
         }
         config.write();
         return config;
+    }
+
+    /** The file's own nodes of that host and those roles, of which no process has made its folder here. */
+    public static List<NodeConfig> neverStarted(ClusterConfig file, Member member) {
+        return file.ownNodes().stream()
+                .filter(node -> node.host().equals(member.host())
+                        && Set.copyOf(node.roles()).equals(Set.copyOf(member.roles()))
+                        && Files.notExists(file.folderOf(node)))
+                .toList();
     }
 }

@@ -2,6 +2,7 @@ package almanac.server.config;
 
 import almanac.engine.core.Role;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
@@ -77,11 +78,20 @@ public final class Ports {
 
     /** Whether the node's HTTP port takes connections. */
     public static boolean isListening(NodeConfig node) {
+        return failureToConnect(node) == null;
+    }
+
+    /** Whether its host refuses them. One that is out of reach neither takes nor refuses them. */
+    public static boolean isRefusing(NodeConfig node) {
+        return failureToConnect(node) instanceof ConnectException;
+    }
+
+    private static @Nullable IOException failureToConnect(NodeConfig node) {
         try (Socket socket = new Socket(Proxy.NO_PROXY)) {
             socket.connect(new InetSocketAddress(node.host(), node.url().getPort()), CONNECT_MILLIS);
-            return true;
+            return null;
         } catch (IOException e) {
-            return false;
+            return e;
         }
     }
 

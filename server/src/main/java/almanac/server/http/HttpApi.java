@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import almanac.engine.Engine;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
+import almanac.engine.catalog.Draining;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
@@ -62,6 +63,7 @@ public final class HttpApi {
     private final AuditLog audit;
     private final UsageRoutes usage;
     private final AtomicInteger requestsInHand = new AtomicInteger();
+    private final AtomicInteger uploadsInHand = new AtomicInteger();
     private volatile boolean stopping;
 
     public HttpApi(
@@ -151,6 +153,11 @@ public final class HttpApi {
     /** Whether every request has been answered. Any thread. */
     public boolean isIdle() {
         return requestsInHand.get() == 0;
+    }
+
+    /** The writes for builders that it is receiving or passing on, but for any that came after its drain began, which may never cease. Any thread. */
+    public int uploadsInHand() {
+        return uploadsInHand.get();
     }
 
     private void handle(HttpServerRequest request, RequestAdmission admission) {
@@ -311,6 +318,12 @@ public final class HttpApi {
             usage.countIfUpload(exchange, route);
             return route.handler().apply(exchange);
         };
+        if (route.place().isBuilder()
+                && !route.isRead()
+                && !Draining.includes(engine.node().catalog(), self.id())) {
+            uploadsInHand.incrementAndGet();
+            exchange.onReply(uploadsInHand::decrementAndGet);
+        }
         return switch (route.place()) {
             case HERE -> here.get();
             case WHOLE_MAP -> engine.node().catalog().isWhole() ? here.get() : forwarder.toWholeMap(exchange, here);

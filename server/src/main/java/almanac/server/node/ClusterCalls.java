@@ -14,6 +14,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterException;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
+import almanac.server.config.Secrets;
 import almanac.server.net.PeerNetwork;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.vertx.core.Vertx;
@@ -88,6 +89,13 @@ public final class ClusterCalls implements AutoCloseable {
         Preflight.requireSpoken(welcome.level());
         learn(welcome.members());
         return welcome;
+    }
+
+    /** Whether the pointer service's leader has other secrets, as during a rotation. One that has missed a rotation is no measure. */
+    public boolean hasOtherSecretsThan(Secrets own) {
+        NodeStatus.Report report = request(new NodeStatus.Ask()).report();
+        return !own.digest().equals(StandIns.detail(report, "config", "secrets_digest"))
+                && !Boolean.TRUE.equals(StandIns.detail(report, "config", NodeStatus.OLD_ADMIN_TOKEN));
     }
 
     /** As of some moment after this call began. */

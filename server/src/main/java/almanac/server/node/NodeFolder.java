@@ -67,7 +67,12 @@ public record NodeFolder(Path path) {
     /** Over the old one, so that a node can start again on a disk that is full. */
     private static void writePid(Path file) throws IOException {
         try (FileChannel pid = FileChannel.open(file, CREATE, WRITE)) {
+            boolean isNew = pid.size() == 0;
             pid.truncate(pid.write(UTF_8.encode(ProcessHandle.current().pid() + "\n")));
+            if (isNew) {
+                // A power cut would leave it empty, with no block for the next start.
+                pid.force(true);
+            }
         }
     }
 

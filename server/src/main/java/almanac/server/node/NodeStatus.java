@@ -27,11 +27,13 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.config.TlsFiles;
+import almanac.server.http.HttpApi;
 import almanac.server.identity.NodeIdentity;
 import almanac.server.net.Versions;
 import almanac.server.pointer.PointerService;
 import almanac.server.store.StoreService;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,6 +46,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +91,7 @@ final class NodeStatus {
     private final @Nullable CertificateWatch certificates;
     private final @Nullable PointerService pointer;
     private final @Nullable StoreService store;
+    private volatile IntSupplier uploadsInHand = () -> 0;
 
     NodeStatus(
             Roster roster,
@@ -119,6 +123,10 @@ final class NodeStatus {
         }
     }
 
+    void countUploadsOf(HttpApi http) {
+        uploadsInHand = http::uploadsInHand;
+    }
+
     Path folder() {
         return roster.atStart().folderOf(self);
     }
@@ -139,7 +147,8 @@ final class NodeStatus {
             throw ErrorCode.UNAVAILABLE.because("The disk of " + self.id() + " has failed.");
         }
         Engine.Builder builder = engine.builder();
-        return new Checkup(builder == null ? 0 : builder.log().runningCount(), store == null ? null : store.checkup());
+        int built = builder == null ? 0 : builder.log().runningCount();
+        return new Checkup(Math.max(built, uploadsInHand.getAsInt()), store == null ? null : store.checkup());
     }
 
     /** Any thread. */
@@ -282,6 +291,7 @@ final class NodeStatus {
                 OLD_ADMIN_TOKEN,
                 engine.tokens().isReplaced(engine.tokens().adminCredentials().getFirst()));
         status.put("needs_restart", roster.needsRestart());
+        status.put("uptime_ms", ManagementFactory.getRuntimeMXBean().getUptime());
         status.put("release", Versions.RELEASE);
         return status;
     }

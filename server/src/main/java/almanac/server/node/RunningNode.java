@@ -262,7 +262,7 @@ public final class RunningNode implements AutoCloseable {
                 own(new DiskDelay(Stream.concat(Stream.of(folder), used.stream().map(FolderWatch.Folder::path))
                         .toList()));
         shared.members().watchDisk(delay::millis);
-        Door door = new Door(scheduler::monotonicMillis, 1000 * cluster.setting("stop_notice_seconds", 10));
+        Door door = new Door(scheduler::monotonicMillis, cluster.stopNotice().toMillis());
         Reconciler reconciler =
                 pointerService == null ? null : new Reconciler(shared, cluster.policy(), pointerService);
         NodeStatus status =
@@ -314,6 +314,7 @@ public final class RunningNode implements AutoCloseable {
         NodeOperations operations = new NodeOperations(engine, network, status, disk);
         HttpApi http = new HttpApi(
                 roster, self, network, engine, operations, parser == null ? Inflaters.NONE : parser.inflaters());
+        status.countUploadsOf(http);
         Vertx httpLoops = PeerNetwork.eventLoops(loops);
         IdleConnections idle = own(new IdleConnections(engine.budget()));
         http.listen(httpLoops, loops, idle);

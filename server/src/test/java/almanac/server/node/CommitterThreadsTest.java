@@ -2,6 +2,7 @@ package almanac.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.build.Compactor;
@@ -35,6 +36,7 @@ import almanac.format.keyed.EntryBytes;
 import almanac.format.keyed.Value;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Table;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -45,6 +47,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +60,7 @@ class CommitterThreadsTest {
 
     private final InMemory.Objects objects = new InMemory.Objects();
     private final InMemory.Pointers pointers = new InMemory.Pointers();
+    private final AtomicBoolean budgetFails = new AtomicBoolean();
 
     @Test
     void everyEditIsSavedOnceAtItsVersionWhilePartitionsShareThePacksAndTheCache() throws Exception {
@@ -131,6 +135,30 @@ class CommitterThreadsTest {
         }
     }
 
+    @Test
+    void largeWriteThatMeetsABugAsItStartsFailsAndLeavesItsRetryFree() throws Exception {
+        Node node = startCommitter(1 << 20, 32 << 20);
+        TableName table = create(node, 1).getFirst();
+        Edit edit = Edit.of(Edit.Op.PUT, "large", Map.of("price", "1".repeat(200_000)));
+        Operation large = new Operation.EditRows(Request.of(new Caller("admin", "large"), edit), List.of(edit));
+        budgetFails.set(true);
+
+        assertThatThrownBy(() -> send(node, table, large).get(60, TimeUnit.SECONDS))
+                .hasStackTraceContaining("for a test");
+
+        assertThat(commit(node, table, large)).isPositive();
+    }
+
+    private Scheduler failingOnDemand(Scheduler scheduler) {
+        return (Scheduler) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Scheduler.class}, (_, method, arguments) -> {
+                    if (budgetFails.getAndSet(false)) {
+                        throw new IllegalStateException("for a test");
+                    }
+                    return method.invoke(scheduler, arguments);
+                });
+    }
+
     /** No other task of the scheduler runs until the result is completed. */
     private static CompletableFuture<Boolean> occupy(Scheduler scheduler) {
         CompletableFuture<Boolean> began = new CompletableFuture<>();
@@ -195,7 +223,7 @@ class CommitterThreadsTest {
                     new Committer(
                                     node,
                                     history,
-                                    new Budget(scheduler, ID, 64 << 20),
+                                    new Budget(failingOnDemand(scheduler), ID, 64 << 20),
                                     new Quotas(node, new TenantLimits(node)))
                             .start();
                     new Compactor(node, new Writes(node), history).start();
