@@ -48,7 +48,7 @@ An `up` in the folder of an interrupted `join`, with no rerun, still starts the 
 ## Test
 
 `SilentNodesTest`, `StoppingVotersTest`, `LeftoversOfCommandsTest`, `HealingTest.secondCopyOfARestartThatNeverEndedGoesAfterADay`, and the tests of `join` and `drain` in `ServingChangesTest`.
-No test shows the later SIGKILL, the needed voter, the check of the uptime, or a `join` whose id was taken.
+No test shows the later SIGKILL, the needed voter,  or a `join` whose id was taken.
 
 ## Cost
 

@@ -32,7 +32,7 @@ Threads with loops of their own, such as `Feed`, don't go through `Rounds`: the 
 
 ## Test
 
-`DiskDelayTest`, `WatchdogTest`, `UncaughtErrorsTest`, `TaskSchedulerTest.taskThatReachesForAnotherSchedulersStateIsRefused`, and `LayersTest.nodesAndTheSyncRepeatWorkOnlyThroughRounds`, which forbids the other ways to schedule.
+`DiskDelayTest`, `WatchdogTest`, `CommitterThreadsTest.largeWriteThatMeetsABugAsItStartsFailsAndLeavesItsRetryFree`, `UncaughtErrorsTest`, `TaskSchedulerTest.taskThatReachesForAnotherSchedulersStateIsRefused`, and `LayersTest.nodesAndTheSyncRepeatWorkOnlyThroughRounds`, which forbids the other ways to schedule.
 
 ## Cost
 

@@ -2,6 +2,7 @@ package almanac.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import almanac.engine.core.Role;
 import almanac.reference.KnownBug;
@@ -41,6 +42,9 @@ class StoppingVotersTest {
     private final ClusterConfig cluster;
     private final List<NodeConfig> voters;
     private final ClusterCalls calls;
+
+    /** From this question on, the nodes have new processes. Until then, and if it is 0, they are an hour old. */
+    private volatile int newFromCount;
 
     StoppingVotersTest(@TempDir Path folder) throws IOException {
         ClusterFiles.Member voter = new ClusterFiles.Member(HOST, List.of(Role.POINTER));
@@ -91,6 +95,30 @@ class StoppingVotersTest {
     }
 
     @Test
+    void nextVoterIsStoppedOnlyOnceTheLastHasANewProcess() throws Exception {
+        IntFunction<String> unready = _ -> "\"ready\":false";
+        answer(cluster.nodes(), unready);
+        Machines machines = new Machines(LocalCluster.open(cluster.folder()), step -> {
+            if (step.contains("systemctl stop")) {
+                assertThat(newFromCount).as("the last has restarted").isLessThanOrEqualTo(asked.get());
+                servers.forEach(server -> server.stop(0));
+            } else if (step.contains("systemctl start")) {
+                // It was only out of reach, and restarts later.
+                newFromCount = asked.get() + SEVERAL;
+                assertThatCode(() -> answer(cluster.nodes(), unready)).doesNotThrowAnyException();
+            }
+            steps.add(step);
+        });
+        ClusterConfig two = cluster.without(voters.getLast().id())
+                .without(cluster.nodes().getLast().id());
+
+        new RollingRestart(machines, new Watch(cluster, machines, steps::add), calls, true, RollingRestart.Scope.ALL)
+                .revive(two);
+
+        assertThat(steps).filteredOn(step -> step.contains("systemctl stop")).hasSize(2);
+    }
+
+    @Test
     @KnownBug("two-prepared-stops")
     void secondVoterIsNotPassedWhileTheFirstHasYetToStop() throws Exception {
         CompletableFuture<Boolean> passed = new CompletableFuture<>();
@@ -122,10 +150,13 @@ class StoppingVotersTest {
             HttpServer server =
                     HttpServer.create(new InetSocketAddress(HOST, node.url().getPort()), 0);
             server.createContext("/", exchange -> {
-                String now = fields.apply(asked.incrementAndGet());
+                int count = asked.incrementAndGet();
+                String now = fields.apply(count);
+                int uptimeMillis = newFromCount > 0 && count >= newFromCount ? 0 : 3_600_000;
                 byte[] status = members.stream()
-                        .map(member -> "{\"id\":\"%s\",\"up\":true,\"config\":{\"own_digest\":\"%s\"},%s}"
-                                .formatted(member.id(), cluster.digestFor(member.id()), now))
+                        .map(member ->
+                                "{\"id\":\"%s\",\"up\":true,\"config\":{\"own_digest\":\"%s\",\"uptime_ms\":%d},%s}"
+                                        .formatted(member.id(), cluster.digestFor(member.id()), uptimeMillis, now))
                         .collect(Collectors.joining(",", "{\"verdict\":\"ok\",\"nodes\":[", "]}"))
                         .getBytes(UTF_8);
                 exchange.sendResponseHeaders(200, status.length);

@@ -260,12 +260,10 @@ class HealingTest {
         play(STANDARD, "pointer-1 store-1", (scene, fleet) -> {
             fleet.request(new Requests.Restart(List.of(withOneCopy(scene, fleet))));
             fleet.await("it has two", () -> holders(scene).size() == 2);
-            scene.auditor.stop();
 
             // A day of running would take millions of events.
-            long dayMillis = 24 * 60 * 60 * 1000;
-            scene.cluster.machines.forEach(machine -> machine.life.pause(dayMillis));
-            scene.outside.sleep(dayMillis + 10_000);
+            scene.auditor.stop();
+            scene.cluster.machines.forEach(machine -> machine.life.monotonicOffsetMillis += 25 * 60 * 60 * 1000);
 
             fleet.await("it has one again", () -> holders(scene).size() == 1);
         });

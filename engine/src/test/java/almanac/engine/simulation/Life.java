@@ -33,7 +33,7 @@ final class Life implements Scheduler {
     long wallOffsetMillis = 1_800_000_000_000L;
     private final Troubles troubles = new Troubles(this::monotonicMillis);
     private final List<Scheduler> partitions = List.of(new Partition(), new Partition(), new Partition());
-    private final long monotonicOffsetMillis;
+    long monotonicOffsetMillis;
     private long pausedUntilMicros;
 
     Life(World world, String id) {
