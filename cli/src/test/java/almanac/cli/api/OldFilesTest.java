@@ -107,6 +107,20 @@ class OldFilesTest extends ApiContract {
     }
 
     @Test
+    void exportThatIsMergedWhileNoEditIsHeldIsNoAgreementWithThoseThatAnUndoBringsBack() {
+        correct("9.99");
+        String export = export();
+        String wrong = replace("overwrite_edits=true", nightly("0.01"))
+                .ok()
+                .required("upload")
+                .asString();
+        http.post(table + "/merge", export).ok();
+        http.post(table + "/uploads/" + wrong + "/undo", "").ok();
+
+        assertHas(replace("overwrite_merges=true", nightly("12.50")).ok(), "{'clashes':1,'settled_edits':0}");
+    }
+
+    @Test
     void sourceThatTakesACorrectionOverStillSettlesItAfterAnExport() {
         correct("9.99");
         var _ = export();

@@ -6,6 +6,7 @@ import almanac.engine.catalog.Exports;
 import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Request;
 import almanac.engine.history.EditTags;
@@ -33,6 +34,7 @@ import almanac.engine.rebase.Rebaser;
 import almanac.engine.rebase.Replacement;
 import almanac.engine.rebase.SupersededException;
 import almanac.engine.rebase.TooWideException;
+import almanac.engine.tenant.Token;
 import almanac.format.cells.ColumnChange;
 import almanac.format.cells.Key;
 import almanac.format.keyed.FileRef;
@@ -188,7 +190,7 @@ final class UploadOperations {
             if (!file.suits(upload, table)
                     || table.base().replacedAt() > upload.base()
                     || table.standing().meetsFiles()
-                    || (!table.snapshot().edits().isEmpty() && isExport(file))
+                    || (upload.mayMeetEditsOf(table) && isExport(file))
                     || upload.checks().guardsChanges(table, LeftOut.NONE)
                     || Run.bytes(table.snapshot().edits()) > node.sizes().inlineMergeBytes()) {
                 return null;
@@ -313,6 +315,10 @@ final class UploadOperations {
         // A committer that is new to the table may know only of a version before the one that the upload has met.
         if (table.version() < commit.rebased().through()) {
             return new Outcome.Behind();
+        }
+        if (upload.tokens().stream().anyMatch(credential -> Token.isInDoubt(node, credential))) {
+            throw ErrorCode.UNAVAILABLE.because(
+                    "The upload's token may just have expired, but most nodes haven't said so. Try again, and check the nodes' clocks.");
         }
         try {
             authorize(upload);

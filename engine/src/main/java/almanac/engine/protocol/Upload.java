@@ -410,6 +410,11 @@ public record Upload(
         return isExport() ? terms.settlingNothing() : terms;
     }
 
+    /** A merge may yet meet the edits that an undo brings back. */
+    public boolean mayMeetEditsOf(Table current) {
+        return !current.snapshot().edits().isEmpty() || plan() instanceof UploadPlan.Merge;
+    }
+
     public boolean isExport() {
         return origin != null && origin.isExport();
     }

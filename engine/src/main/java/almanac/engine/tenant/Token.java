@@ -45,15 +45,32 @@ public record Token(
                 Grant.admin(Sha256.of(adminToken)), new byte[0], true, "", null, null, false, null, null, null);
     }
 
-    /** Throws if the mirror shows a writer's token revoked, expired or suspended. Otherwise returns the condition that it is unchanged. */
+    /**
+     * Throws if the mirror shows a writer's token revoked, expired or suspended. Otherwise returns the condition that it is unchanged.
+     * The node that took the write has looked at its wall clock. This one goes by its timer, which no jump moves.
+     */
     public static PointerStore.Condition unrevoked(Node node, String credential) {
         Versioned<Token> token = node.catalog().read(FAMILY, credential);
-        if (token.value() != null && !token.get().works(node)) {
+        if (token.value() != null
+                && (token.get().isStopped() || node.tokenTimers().hasRunOut(credential))) {
             throw ErrorCode.UNAUTHORIZED.because(
                     "The token " + token.get().grant().token()
                             + ", which began this write, has been revoked or suspended, or has expired. Send it again with a valid one.");
         }
         return token.unchanged();
+    }
+
+    /**
+     * Whether only this node's timer says that the token has ended. That is too little to end an upload for good, since the node may
+     * have started with its clock ahead. If it is right, {@link TokenExpiry} revokes the token in a moment.
+     */
+    public static boolean isInDoubt(Node node, String credential) {
+        Token token = node.catalog().get(FAMILY, credential);
+        return token != null && !token.isStopped() && node.tokenTimers().hasRunOut(credential);
+    }
+
+    private boolean isStopped() {
+        return revoked || isSuspended();
     }
 
     public boolean isSuspended() {

@@ -177,7 +177,9 @@ public final class UploadLog {
             return;
         }
         try {
-            upload.tokens().forEach(credential -> Token.unrevoked(node, credential));
+            upload.tokens().stream()
+                    .filter(credential -> !Token.isInDoubt(node, credential))
+                    .forEach(credential -> Token.unrevoked(node, credential));
             upload.checks().requireNoConflict(node.table(upload.table()));
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {

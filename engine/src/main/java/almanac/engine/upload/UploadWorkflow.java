@@ -230,7 +230,7 @@ final class UploadWorkflow {
                         sent.parts().stream().map(Received::totals).toList())
                 : null;
         Table table = checkedTable();
-        boolean matters = !table.snapshot().edits().isEmpty()
+        boolean matters = upload.mayMeetEditsOf(table)
                 || (upload.plan() instanceof UploadPlan.Replace
                         && table.standing().meetsFiles());
         if ((ofFile == null && rows == null) || !matters || upload.level() < Exports.LEVEL) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import almanac.engine.protocol.Edit;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.TokenOrder;
@@ -13,6 +14,8 @@ import almanac.engine.tenant.Tokens;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenExpiryTest {
     private static final long SECONDS = 20;
@@ -78,6 +81,34 @@ class TokenExpiryTest {
             scene.outside.sleep(5000);
 
             assertThat(scene.cluster.machines).allMatch(machine -> machine == wrong || knows(machine, token));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void committersWhoseClocksAreAheadEndNoReview(boolean startSo) {
+        Scene.small(scene -> {
+            scene.replace("", Scene.file(1, "1"));
+            long review = scene.replace("review=true", Scene.file(1, "2")).upload();
+            Caller approver = new Caller(issue(scene).id(), "yes");
+            List<Machine> committers = scene.cluster.with(Role.COMMIT);
+            committers.forEach(machine -> {
+                if (startSo) {
+                    restartWithClock(machine, HOUR_MILLIS);
+                } else {
+                    machine.life.wallOffsetMillis += HOUR_MILLIS;
+                }
+            });
+
+            scene.outside.awaitDone(
+                    scene.front.serve(engine -> engine.builder().reviews().approve(TABLE, approver, review)), 3000);
+            committers.forEach(machine -> {
+                machine.crash();
+                machine.start();
+            });
+            scene.call(engine -> engine.builder().reviews().approve(TABLE, approver, review));
+
+            assertThat(scene.rows()).containsExactly("k0,2");
         });
     }
 
