@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The looks come without a pause here, so to the watchdog each may stand for a second. */
@@ -79,8 +80,8 @@ class WatchdogTest {
         assertThat(Soon.holds(
                         Duration.ofSeconds(60),
                         () -> scheduler.turns() > 0
-                                && scheduler.holder() instanceof Thread holder
-                                && holder.getState() == state))
+                                && Stream.ofNullable(scheduler.holder())
+                                        .anyMatch(holder -> holder.getState() == state)))
                 .isTrue();
     }
 }
