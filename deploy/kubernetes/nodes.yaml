@@ -45,7 +45,7 @@ spec:
           command: [bash, -ec]
           args:
             - |
-              mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir --exclude admin.token --exclude cluster.secret
+              mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir --exclude admin.token --exclude cluster.secret --exclude '*.rotating'
               tar -xzf /secret/prod.tgz -C /data/prod --skip-old-files ./admin.token ./cluster.secret # A rotation changes the pod's own.
               exec almanac node --cluster /data/prod/cluster.json --id node-$((${HOSTNAME##*-} + 1))
           lifecycle:
@@ -89,7 +89,7 @@ spec:
           command: [bash, -ec]
           args:
             - |
-              mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir --exclude admin.token --exclude cluster.secret
+              mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir --exclude admin.token --exclude cluster.secret --exclude '*.rotating'
               tar -xzf /secret/prod.tgz -C /data/prod --skip-old-files ./admin.token ./cluster.secret # A rotation changes the pod's own.
               exec almanac node --cluster /data/prod/cluster.json --id node-$((${HOSTNAME##*-} + 6))
           lifecycle:
@@ -133,7 +133,7 @@ spec:
           command: [bash, -ec]
           args:
             - |
-              mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir --exclude admin.token --exclude cluster.secret
+              mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir --exclude admin.token --exclude cluster.secret --exclude '*.rotating'
               tar -xzf /secret/prod.tgz -C /data/prod --skip-old-files ./admin.token ./cluster.secret # A rotation changes the pod's own.
               exec almanac node --cluster /data/prod/cluster.json --id serve-$((${HOSTNAME##*-} + 1))
           lifecycle:

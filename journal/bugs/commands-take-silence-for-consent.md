@@ -1,6 +1,6 @@
 # The operator's commands went on without an answer
 
-Names: roll4-1, roll4-2, roll4-3, roll4-4
+Names: roll4-1, roll4-2, roll4-3, roll4-4, test3-oper-4
 State: fixed
 
 ## Who found it
@@ -33,7 +33,7 @@ The same kind, from the tester's reading:
 | What was wrong | Now |
 |---|---|
 | `cluster restart` stopped every node that was unready at one moment, as all voters are in an election | It asks again for 10 s, spares a voter that the group needs, and waits for one voter's start before it stops the next |
-| One role without a stand-in switched off the checks of all the node's roles | The other roles are checked |
+| One role without a stand-in switched off the checks of all the node's roles (test3-oper-4, which a later tester ran) | The other roles are checked |
 | `upgrade` and `restart` ordered the start of a removed or replaced node, and `upgrade` waited for it | They leave it out, once another node says so |
 | A machine could join during a rotation, with half the secrets | `join` is refused, and a rotation reads the members again at each step |
 | On one machine a stop became SIGKILL after 20 s, notice included | The 20 s follow `stop_notice_seconds` |

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -14,6 +15,7 @@ class KubernetesTest {
     private static final Pattern UNPACKING =
             Pattern.compile("args:\n +- \\|\n(.*?) +exec almanac node", Pattern.DOTALL);
     private static final List<String> SECRETS = List.of("admin.token", "cluster.secret");
+    private static final List<String> ROTATING = List.of("admin.token.rotating", "cluster.secret.rotating");
 
     @Test
     void podThatRestartsKeepsRotatedSecretsAndTakesNewSettings(@TempDir Path home) throws Exception {
@@ -32,9 +34,13 @@ class KubernetesTest {
                 Files.writeString(pod.resolve("data/prod/" + secret), "rotated");
             }
 
+            for (String file : ROTATING) {
+                Files.writeString(pod.resolve("data/prod/" + file), "rotated");
+            }
+
             start(pod, "second", script);
 
-            assertThat(SECRETS)
+            assertThat(Stream.concat(SECRETS.stream(), ROTATING.stream()))
                     .allSatisfy(secret ->
                             assertThat(pod.resolve("data/prod/" + secret)).hasContent("rotated"));
             assertThat(pod.resolve("data/prod/cluster.json")).hasContent("second");
@@ -44,7 +50,7 @@ class KubernetesTest {
     /** Each file of the Secret has that content. */
     private static void start(Path pod, String content, String script) throws Exception {
         String pack =
-                "mkdir -p prod; echo %s | tee prod/{admin.token,cluster.secret,cluster.json}; tar -czf prod.tgz -C prod .\n"
+                "mkdir -p prod; echo %s | tee prod/{admin.token,cluster.secret}{,.rotating} prod/cluster.json; tar -czf prod.tgz -C prod .\n"
                         .formatted(content);
         Process shell = new ProcessBuilder("bash", "-ec", pack + script)
                 .directory(pod.toFile())
