@@ -144,6 +144,18 @@ public record Membership(
         return new Membership(epoch + 1, nodes, next, stores, retired, replicated);
     }
 
+    /** For a forced start among the voters of an earlier record. Those that have been removed since are members again. */
+    public Membership withVotersOf(Membership earlier) {
+        List<Entry> next = new ArrayList<>(nodes);
+        earlier.nodes.stream()
+                .filter(node ->
+                        earlier.voters.contains(node.id()) && find(node.id()).isEmpty())
+                .forEach(next::add);
+        List<String> gone =
+                retired.stream().filter(id -> !earlier.voters.contains(id)).toList();
+        return new Membership(epoch + 1, next, earlier.voters, stores, gone, replicated);
+    }
+
     public Membership withStores(StoreEpoch next) {
         return new Membership(epoch + 1, nodes, voters, next, retired, replicated);
     }

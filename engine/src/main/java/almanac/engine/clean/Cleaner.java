@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -54,6 +55,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A run that a merge replaced goes sooner, if a remnant stands in for it: see {@link Thinning}.
  *   <li>What a table wrote before its purge goes without that wait: see {@link Eraser}.
  *   <li>While a forced start could go back before the barrier, only parts and replaced runs go: see {@link OlderMaps}.
+ *   <li>Nothing else goes before the store has a map that no longer names it: see {@link StoredMaps}.
  * </ul>
  *
  * <p>A round looks at one {@link Window} of the segments, runs, data files and parts. It goes on to the next ones, for no longer than its
@@ -212,7 +214,8 @@ public final class Cleaner {
         claimed.addAll(withEarlierMerges(erasures));
 
         Marks.Live live = marks.mark(pointers, pins, horizon);
-        boolean onHold = isBackingUp || olderMaps.mayReturn(lastLoss);
+        boolean onHold = isBackingUp || olderMaps.mayReturn(lastLoss, erasures);
+        Consumer<List<Listed>> delete = garbage -> olderMaps.delete(garbage, revision, lastLoss);
         // A purge may keep a table's file, so what it left is known only while the table can be read.
         erasures.stream()
                 .filter(erasure -> marks.hasRead(erasure.name()))
@@ -236,20 +239,21 @@ public final class Cleaner {
         // A kept version may share a run with its table's present one, so no owner is ruled out for serving a table.
         unnamed.removeAll(suspectsOfKept.among(lasting.keySet(), window.endsPass(), live.unreadableKept(), Set.of()));
 
-        boolean partsAreGone = troubles.attempt("delete parts", () -> delete(parts, owner -> !open.contains(owner)));
+        boolean partsAreGone = troubles.attempt(
+                "delete parts", () -> Listings.delete(node, ownedBy(parts, owner -> !open.contains(owner))));
         if (!isBackingUp) {
             troubles.attempt("delete merged runs", () -> thinning.delete(unnamed));
         }
         boolean isClean = false;
         if (!onHold) {
-            boolean filesAreGone = troubles.attempt("delete data files", () -> deleteDataFiles(bases, spared, live));
+            boolean filesAreGone =
+                    troubles.attempt("delete data files", () -> delete.accept(unnamedDataFiles(bases, spared, live)));
             troubles.attempt("note whose the data files are", () -> deeds.match(bases.keySet(), open, marks));
-            troubles.attempt("sweep", () -> sweep(sweeps, horizon, window, lasting, unnamed));
+            troubles.attempt("sweep", () -> sweep(sweeps, horizon, window, lasting, unnamed, delete));
             LongPredicate needed =
                     owner -> open.contains(owner) || live.owners().contains(owner);
-            boolean runsAreGone = troubles.attempt(
-                    "delete purged runs",
-                    () -> eraser.deletePurged(runs, erasures, needed, purged -> Listings.delete(node, purged)));
+            boolean runsAreGone =
+                    troubles.attempt("delete purged runs", () -> eraser.deletePurged(runs, erasures, needed, delete));
             isClean = partsAreGone && filesAreGone && runsAreGone;
         }
         List<Versioned<Erasure>> recorded = erasures.stream()
@@ -369,14 +373,12 @@ public final class Cleaner {
     }
 
     /** One by one, since an upload's objects include those of its attempts that failed. */
-    private void deleteDataFiles(Map<Long, List<Listed>> bases, Set<Long> spared, Marks.Live live) {
-        Listings.delete(
-                node,
-                bases.entrySet().stream()
-                        .filter(owned -> !spared.contains(owned.getKey()))
-                        .flatMap(owned -> owned.getValue().stream())
-                        .filter(object -> !live.keepsDataFile(object.name()))
-                        .toList());
+    private static List<Listed> unnamedDataFiles(Map<Long, List<Listed>> bases, Set<Long> spared, Marks.Live live) {
+        return bases.entrySet().stream()
+                .filter(owned -> !spared.contains(owned.getKey()))
+                .flatMap(owned -> owned.getValue().stream())
+                .filter(object -> !live.keepsDataFile(object.name()))
+                .toList();
     }
 
     /** Adds the time that this cleaner saw pass since the last round, be that its own or another's. The swap is also the round's barrier. */
@@ -411,13 +413,14 @@ public final class Cleaner {
             Horizon horizon,
             Window window,
             Map<Long, List<Listed>> objects,
-            Set<Long> unnamed) {
+            Set<Long> unnamed,
+            Consumer<List<Listed>> delete) {
         for (Versioned<Sweep> sweep : sweeps) {
             if (sweep.get().revision() <= horizon.history().expiredBefore()
                     && sweep.get().owners().stream().anyMatch(window::covers)) {
                 Set<Long> owners =
                         sweep.get().owners().stream().filter(window::covers).collect(Collectors.toSet());
-                delete(objects, owner -> owners.contains(owner) && unnamed.contains(owner));
+                delete.accept(ownedBy(objects, owner -> owners.contains(owner) && unnamed.contains(owner)));
                 List<Long> rest = sweep.get().owners().stream()
                         .filter(owner -> !window.covers(owner))
                         .toList();
@@ -463,12 +466,10 @@ public final class Cleaner {
         });
     }
 
-    private void delete(Map<Long, List<Listed>> objects, LongPredicate garbage) {
-        Listings.delete(
-                node,
-                objects.entrySet().stream()
-                        .filter(owned -> garbage.test(owned.getKey()))
-                        .flatMap(owned -> owned.getValue().stream())
-                        .toList());
+    private static List<Listed> ownedBy(Map<Long, List<Listed>> objects, LongPredicate owners) {
+        return objects.entrySet().stream()
+                .filter(owned -> owners.test(owned.getKey()))
+                .flatMap(owned -> owned.getValue().stream())
+                .toList();
     }
 }

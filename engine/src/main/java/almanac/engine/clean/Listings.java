@@ -30,7 +30,7 @@ final class Listings {
             Scheduler scheduler, ObjectStore store, String prefix, long most) {
         Map<Long, List<ObjectStore.Listed>> objects = new TreeMap<>();
         long[] kept = {0};
-        scan(scheduler, store, prefix, "", object -> {
+        scan(scheduler::await, store, prefix, "", object -> {
             long owner = ObjectNames.owner(object.name());
             if (kept[0] < most || !objects.containsKey(owner)) {
                 kept[0]++;
@@ -43,19 +43,19 @@ final class Listings {
 
     /** Shows the objects whose names sort after {@code after}, in order, for as long as {@code wantsMore} says so. */
     static void scan(
-            Scheduler scheduler,
+            StoredMaps.Waiter waiter,
             ObjectStore store,
             String prefix,
             String after,
             Predicate<ObjectStore.Listed> wantsMore) {
-        List<ObjectStore.Listed> page = scheduler.await(store.list(prefix, after, PAGE));
+        List<ObjectStore.Listed> page = waiter.await(store.list(prefix, after, PAGE));
         while (!page.isEmpty()) {
             for (ObjectStore.Listed object : page) {
                 if (ObjectNames.isOurs(object.name()) && !wantsMore.test(object)) {
                     return;
                 }
             }
-            page = scheduler.await(store.list(prefix, page.getLast().name(), PAGE));
+            page = waiter.await(store.list(prefix, page.getLast().name(), PAGE));
         }
     }
 

@@ -1,6 +1,7 @@
 package almanac.engine.clean;
 
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Membership;
@@ -8,16 +9,23 @@ import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.TwoVoters;
 import almanac.engine.catalog.Versioned;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore.Listed;
+import almanac.engine.port.Troubles;
 import almanac.engine.task.Tasks;
+import java.util.List;
 
 /**
  * A forced start goes on from whichever pointer disk is left, and needs all that its map names. That may be any voter's. It may
  * also be that of the third voter of three, which loses its vote after some minutes even if no spare can take it. So once three
  * voters have become two, every other pointer node counts, whatever its state and its other roles. It does so for the history's length,
- * so that a node which never returns doesn't fill the store. Tasks only.
+ * so that a node which never returns doesn't fill the store.
+ *
+ * <p>Any other disk, such as one that was put back from a copy, can't be waited for. For those the store gets one of the {@link StoredMaps}
+ * first. Tasks only.
  */
 final class OlderMaps {
     private static final String WORK = "free room and erase purged rows";
@@ -25,6 +33,12 @@ final class OlderMaps {
 
     private final Node node;
     private boolean isTrouble;
+
+    /** Of the last map that this cleaner has saved, and seen to precede any forced start. */
+    private long savedRevision;
+
+    /** The latest that a deletion has gone by, or is to. */
+    private long neededRevision;
 
     OlderMaps(Node node) {
         this.node = node;
@@ -41,10 +55,43 @@ final class OlderMaps {
         });
     }
 
-    /** Whether a forced start could take the map back before the moment at which that record was read, or has done so since. */
-    boolean mayReturn(Versioned<Recovered> lastLoss) {
-        isTrouble = !node.scheduler().troubles().attempt(WORK, () -> requireNone(lastLoss));
-        return isTrouble;
+    /**
+     * Whether a forced start could take the map back before the moment at which that record was read, or has done so since. If not,
+     * no disk at all takes it back before those erasures.
+     */
+    boolean mayReturn(Versioned<Recovered> lastLoss, List<Versioned<Erasure>> erasures) {
+        Troubles troubles = node.scheduler().troubles();
+        isTrouble = !troubles.attempt(WORK, () -> requireNone(lastLoss));
+        long erased = erasures.stream().map(Versioned::generation).reduce(0L, Math::max);
+        return isTrouble || !troubles.attempt("save the map", () -> ruleOutAllBefore(erased, lastLoss));
+    }
+
+    /** Deletes what was garbage at that revision, for which {@link #mayReturn} has said no. */
+    void delete(List<Listed> garbage, long revision, Versioned<Recovered> lastLoss) {
+        if (!garbage.isEmpty()) {
+            ruleOutAllBefore(revision, lastLoss);
+            Listings.delete(node, garbage);
+        }
+    }
+
+    /** A store that has no room for the map would never get any without the deletions. It gets the map in the next window. */
+    private void ruleOutAllBefore(long revision, Versioned<Recovered> lastLoss) {
+        neededRevision = Math.max(neededRevision, revision);
+        if (savedRevision >= neededRevision || Level.of(node.catalog()) < StoredMaps.LEVEL) {
+            return;
+        }
+        long saved;
+        try {
+            saved = StoredMaps.save(node);
+        } catch (AlmanacException e) {
+            if (e.code() != ErrorCode.STORAGE_FULL && node.store().hasRoomForUploads()) {
+                throw e;
+            }
+            return;
+        }
+        // A forced start that has looked before the put would know nothing of it.
+        requireNone(lastLoss);
+        savedRevision = saved;
     }
 
     private void requireNone(Versioned<Recovered> lastLoss) {

@@ -85,7 +85,7 @@ final class Window {
     private NavigableMap<Long, List<Listed>> list(Scheduler scheduler, ObjectStore store, String prefix, long most) {
         NavigableMap<Long, List<Listed>> objects = new TreeMap<>();
         long[] kept = {0};
-        Listings.scan(scheduler, store, prefix, start.after().getOrDefault(prefix, ""), object -> {
+        Listings.scan(scheduler::await, store, prefix, start.after().getOrDefault(prefix, ""), object -> {
             long owner = ObjectNames.owner(object.name());
             if (covers(owner)) {
                 objects.computeIfAbsent(owner, _ -> new ArrayList<>()).add(object);

@@ -6,6 +6,7 @@ import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Deadlines;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.clean.StoredMaps;
 import almanac.engine.clean.Sweep;
 import almanac.engine.copy.Copies;
 import almanac.engine.copy.Copy;
@@ -188,6 +189,10 @@ final class Aftermath {
                             }
                         }
                     });
+        }
+        List<String> maps = cluster.objects.names(StoredMaps.PREFIX);
+        if (!maps.isEmpty()) {
+            needed.add(StoredMaps.PREFIX + ObjectNames.owner(maps.getLast()));
         }
         return cluster.objects.names("").stream()
                 .filter(name -> old.contains(name)

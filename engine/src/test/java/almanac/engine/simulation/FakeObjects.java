@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import almanac.engine.clean.StoredMaps;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.MissingObjectException;
@@ -31,6 +32,9 @@ final class FakeObjects {
     boolean hasRoom = true;
     /** While set, only the puts that free room are taken. */
     boolean isFull;
+
+    /** While not set, it is too full even for the cleaner's map. */
+    boolean takesMaps = true;
 
     /** A bucket is not probed, so it seems up to a node that is cut off until that has called it. */
     boolean isProbed = true;
@@ -159,7 +163,12 @@ final class FakeObjects {
 
             @Override
             public CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
-                return call("put " + name, () -> store(name, content));
+                return call("put " + name, () -> {
+                    if (!takesMaps && name.startsWith(StoredMaps.PREFIX)) {
+                        throw ErrorCode.STORAGE_FULL.because("the disk is full");
+                    }
+                    return store(name, content);
+                });
             }
 
             @Override

@@ -4,31 +4,39 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
+import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Erasure;
+import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Hold;
+import almanac.engine.catalog.LostVersions;
+import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.clean.StoredMaps;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.history.Remnant;
 import almanac.engine.port.PointerStore.Change;
+import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Tokens;
-import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forced start from an older map, among nodes that keep running, loses only the writes that this map lacks. */
@@ -64,35 +72,143 @@ class OlderMapTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void tableOutlastsTheLossOfAPurgeOrOfMoreReplacesThanItsHistoryKeeps(boolean isPurged) {
-        Scene.largeForADay(scene -> loseAPurgeOrReplaces(scene, isPurged, OlderMapTest::mapOfAVoterThatLeaves));
+        Scene.largeForADay(scene -> {
+            fill(scene);
+            List<String> rows = scene.rows();
+            List<Change> older = mapOfAVoterThatLeaves(scene);
+            purgeOrReplace(scene, isPurged);
+
+            forceAndExpect(scene, older, rows);
+        });
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    @KnownBug("restored-pointer-disk-names-deleted-files")
-    void tableOutlastsThatAlsoOnADiskThatWasPutBackFromACopy(boolean isPurged) {
-        Scene.largeForADay(scene -> loseAPurgeOrReplaces(scene, isPurged, OlderMapTest::mapAtRest));
+    @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+    void diskThatWasPutBackFromACopyGoesOnFromWhatTheCleanerWentBy(boolean isPurged, boolean wasFull) {
+        Scene.largeForADay(scene -> {
+            fill(scene);
+            List<Change> older = mapAtRest(scene);
+            scene.delete("k50");
+            scene.cluster.objects.takesMaps = !wasFull;
+            List<String> files = scene.cluster.objects.names("base/");
+            purgeOrReplace(scene, isPurged);
+            assertThat(scene.cluster.objects.names("base/")).doesNotContainAnyElementsOf(files);
+            scene.cluster.objects.takesMaps = true;
+            scene.outside.sleep(2 * scene.cluster.settings.cleaningMillis());
+            List<String> rows = scene.rows();
+            scene.put("k1", "a=lost");
+
+            forceAndExpect(scene, older, rows);
+            assertThat(scene.cluster.objects.names(StoredMaps.PREFIX)).hasSize(1);
+        });
     }
 
-    private static void loseAPurgeOrReplaces(Scene scene, boolean isPurged, Function<Scene, List<Change>> disk) {
+    @Test
+    void nothingIsDeletedBeforeTheStoreHasTheMap() {
+        Scene.largeForADay(scene -> {
+            fill(scene);
+            List<String> rows = scene.rows();
+            List<Change> older = mapAtRest(scene);
+            Network.Hold puts = scene.cluster.network.holdRequests(Scene.starting("put " + StoredMaps.PREFIX));
+            purgeOrReplace(scene, false);
+            purgeOrReplace(scene, true);
+            assertThat(puts.count()).isPositive();
+
+            forceAndExpect(scene, older, rows);
+        });
+    }
+
+    @Test
+    void mapOfManyPiecesCountsOnlyWhileItHasThemAll() {
+        Scene.largeForADay(scene -> {
+            Family<byte[]> filler = new Family<>("filler/", byte[].class, bytes -> bytes, bytes -> bytes);
+            IntStream.range(0, 3)
+                    .forEach(index -> scene.call(engine -> {
+                        Catalog catalog = engine.node().catalog();
+                        return catalog.swap(
+                                new Transaction().replace(catalog.read(filler, "" + index), new byte[1 << 20]));
+                    }));
+            fill(scene);
+            purgeOrReplace(scene, true);
+            List<String> pieces = scene.cluster.objects.names(StoredMaps.PREFIX);
+            assertThat(pieces).hasSizeGreaterThan(2);
+            assertThat(filler.in(storedMapAfter(scene, 0).orElseThrow())).hasSize(3);
+
+            scene.cluster.objects.loseObject(pieces.getLast());
+
+            assertThat(storedMapAfter(scene, 0)).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void startFromACopyOfAnyAgeGivesAVersionThatTheTableHadSince(int seed) {
+        Scene.largeForADay(scene -> {
+            fill(scene);
+            scene.auditor.stop();
+            NavigableMap<Long, List<String>> versions = new TreeMap<>();
+            Runnable note = () -> versions.put(versionOf(scene), scene.rows());
+            note.run();
+            Random random = new Random(seed);
+            Map<Long, List<Change>> copies = new TreeMap<>(Map.of(versionOf(scene), mapAtRest(scene)));
+            for (int step = 0; step < 12; step++) {
+                String value = "step" + step;
+                switch (random.nextInt(5)) {
+                    case 0 -> {
+                        scene.delete("k" + step);
+                        note.run();
+                        purge(scene, value);
+                    }
+                    case 1 -> scene.passHours(15);
+                    case 2 -> scene.put("k" + step, "a=" + value);
+                    default -> scene.replace("", file(100, value));
+                }
+                note.run();
+                scene.outside.sleep(random.nextInt(3) * scene.cluster.settings.cleaningMillis());
+                if (step < 4) {
+                    copies.put(versionOf(scene), mapAtRest(scene));
+                }
+            }
+            long copied = List.copyOf(copies.keySet()).get(random.nextInt(copies.size()));
+
+            force(scene, copies.get(copied));
+            awaitVisits(scene);
+
+            long kept = scene.cluster
+                    .pointers
+                    .get(LostVersions.FAMILY, TABLE.toString())
+                    .gaps()
+                    .getLast()
+                    .backedUp();
+            assertThat(kept).isGreaterThanOrEqualTo(copied);
+            assertThat(scene.rows()).isEqualTo(versions.get(kept));
+            scene.passHours(30);
+            assertThat(scene.rows()).isEqualTo(versions.get(kept));
+        });
+    }
+
+    private static long versionOf(Scene scene) {
+        return scene.cluster.pointers.get(Pointer.FAMILY, TABLE.toString()).version();
+    }
+
+    private static void fill(Scene scene) {
         scene.replace("", file(100, "kept"));
         IntStream.range(0, 30).forEach(row -> scene.put("k" + row, "a=edited"));
-        List<String> rows = scene.rows();
-        List<Change> older = disk.apply(scene);
+    }
+
+    private static void purgeOrReplace(Scene scene, boolean isPurged) {
         scene.auditor.stop();
         if (isPurged) {
             purge(scene, "purge");
         } else {
-            IntStream.range(0, 5).forEach(night -> scene.replace("", file(100, "lost" + night)));
+            IntStream.range(0, 5).forEach(night -> scene.replace("", file(100, "later" + night)));
         }
         scene.outside.sleep(10 * scene.cluster.settings.cleaningMillis());
-        // Or the warning of the loss would end the test first.
-        scene.cluster.world.hasDamage = true;
+    }
 
+    private static void forceAndExpect(Scene scene, List<Change> older, List<String> rows) {
         force(scene, older);
         awaitVisits(scene);
-
-        assertThatCode(scene::rows).as("its export").doesNotThrowAnyException();
         assertThat(scene.rows()).isEqualTo(rows);
     }
 
@@ -358,8 +474,14 @@ class OlderMapTest {
 
     private static void force(Scene scene, List<Change> older) {
         scene.auditor.stop();
-        scene.cluster.pointers.force(older);
+        long revision = older.stream().mapToLong(Change::generation).max().orElseThrow();
+        scene.cluster.pointers.force(
+                storedMapAfter(scene, revision).map(Changes::changes).orElse(older));
         scene.outside.sleep(2000);
+    }
+
+    private static Optional<Changes> storedMapAfter(Scene scene, long revision) {
+        return StoredMaps.latestAfter(revision, scene.cluster.objects.portOf(scene.outside), scene.outside::await);
     }
 
     private static void awaitVisits(Scene scene) {

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import almanac.engine.catalog.Pointer;
+import almanac.engine.clean.StoredMaps;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.storage.StoredFiles;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.snapshot.Base;
@@ -35,6 +37,14 @@ final class Folders implements ObjectStore {
     /** Blocks, and fails with {@code UNAVAILABLE} unless all store nodes answer. */
     void requireAll() {
         holders.requireAllFolders().join();
+    }
+
+    /** The latest of the {@link StoredMaps} after that revision. Blocks, and fails with {@code UNAVAILABLE} if silent nodes may hide it. */
+    Optional<Changes> mapAfter(long revision) {
+        holders.requireFoldersOfEveryObject().join();
+        Optional<Changes> map = StoredMaps.latestAfter(revision, this, CompletableFuture::join);
+        holders.requireFoldersOfEveryObject().join();
+        return map;
     }
 
     /** One of those tables that names a missing file. Blocks. */

@@ -3,6 +3,7 @@ package almanac.server.identity;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import almanac.engine.clean.StoredMaps;
 import almanac.engine.core.Role;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore.Changes;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -33,9 +35,13 @@ public record Inquest(
     /**
      * @param seen the points that have been seen
      * @param outdated the keys of records that the map must start without
+     * @param later the map that a forced start must go on from in place of its own, which may name deleted objects
      */
-    public record Findings(List<Point> seen, Set<String> outdated) {
-        public static final Findings NONE = new Findings(List.of(), Set.of());
+    public record Findings(
+            List<Point> seen,
+            Set<String> outdated,
+            @Nullable Changes later) {
+        public static final Findings NONE = new Findings(List.of(), Set.of(), null);
     }
 
     /**
@@ -45,7 +51,9 @@ public record Inquest(
      * @param forced whether the operator has agreed to lose later swaps of the same line
      * @param shown a point that some node showed earlier
      */
-    public Findings approve(Changes map, boolean forced, @Nullable Point shown) {
+    public Findings approve(Changes own, boolean forced, @Nullable Point shown) {
+        Changes later = forced ? storedMapAfter(own).orElse(null) : null;
+        Changes map = later == null ? own : later;
         marks.glimpse(map);
         List<Testimony> ofStore = marks.read().join();
         List<Testimony> all = new ArrayList<>(ofStore);
@@ -62,7 +70,26 @@ public record Inquest(
         }
         return new Findings(
                 all.stream().map(Testimony::seen).filter(Objects::nonNull).toList(),
-                forced ? outdatedFolders(Point.of(map)) : Set.of());
+                forced ? outdatedFolders(Point.of(map)) : Set.of(),
+                later);
+    }
+
+    /** One of another line counts for nothing, so that its store still refuses this map. */
+    private Optional<Changes> storedMapAfter(Changes map) {
+        Point end = Point.of(map);
+        if (end == null) {
+            return Optional.empty();
+        }
+        Optional<Changes> stored;
+        if (marks instanceof StoreNodeMarks) {
+            try (ClosableObjectStore folders = storeOfAnyEra.get()) {
+                stored = new Folders(folders).mapAfter(map.revision());
+            }
+        } else {
+            stored = StoredMaps.latestAfter(map.revision(), store, CompletableFuture::join);
+        }
+        return stored.filter(later ->
+                Point.of(later) instanceof Point point && point.identity().isOfLine(end.identity()));
     }
 
     /** Whether the store knows of no era after the map's. Blocks, and fails while the store can't be asked. */

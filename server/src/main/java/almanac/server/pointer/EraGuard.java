@@ -23,9 +23,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a member to its cluster's one line of history. For the member's thread, but for what the interface adds. */
 final class EraGuard implements NodeIdentity.Member {
+    private static final Logger LOG = LoggerFactory.getLogger(EraGuard.class);
+
     /** A cold start that may lose swaps skips this many eras and revisions, so as to reuse none. */
     private static final long LOSS_GAP = 1L << 32;
 
@@ -54,7 +58,7 @@ final class EraGuard implements NodeIdentity.Member {
 
     /** The first image of the era that would follow that log. Empty if it may not begin, or not yet. */
     Optional<Image> nextEra(Image log, Membership members, boolean forced, boolean mayLoseSwaps) {
-        if (!speaksLevelOf(log)) {
+        if (!speaksLevelOf(log.map())) {
             return Optional.empty();
         }
         Inquest.Findings findings;
@@ -70,10 +74,22 @@ final class EraGuard implements NodeIdentity.Member {
             return Optional.empty();
         }
         storeSilentSinceNanos = null;
-        Point end = Point.of(log.map());
+        Changes last = Objects.requireNonNullElse(findings.later(), log.map());
+        if (!speaksLevelOf(last)) {
+            return Optional.empty();
+        }
+        Point end = Point.of(last);
         Identity identity = end == null ? Identity.newLine(null, random::nextLong) : end.identity();
         long era = log.position().era();
-        long revision = log.map().revision();
+        long revision = last.revision();
+        if (findings.later() != null) {
+            era = Math.max(era, Objects.requireNonNull(end).era().number());
+            members = Objects.requireNonNull(Membership.of(last)).withVotersOf(members);
+            LOG.warn(
+                    "The forced start goes on from the store's map at revision {}, since the disk ends at {}",
+                    revision,
+                    log.map().revision());
+        }
         for (Point point : findings.seen()) {
             if (forced && point.identity().isOfLine(identity)) {
                 era = Math.max(era, point.era().number());
@@ -82,9 +98,8 @@ final class EraGuard implements NodeIdentity.Member {
         }
         long step = 1 + (forced || mayLoseSwaps ? LOSS_GAP : 0);
         Position first = Position.firstOf(era + step, random.nextLong());
-        Identity.Era next =
-                new Identity.Era(first.era(), first.groupId(), log.map().revision(), forced);
-        Changes map = with(identity.then(next), members, log.map(), findings.outdated(), revision + step);
+        Identity.Era next = new Identity.Era(first.era(), first.groupId(), last.revision(), forced);
+        Changes map = with(identity.then(next), members, last, findings.outdated(), revision + step);
         return Optional.of(new Image(first, forced ? ForcedStart.mapAfter(map, System.currentTimeMillis()) : map));
     }
 
@@ -115,7 +130,7 @@ final class EraGuard implements NodeIdentity.Member {
 
     /** Whether the image may replace what the disk holds, which may be the only log of another history. */
     boolean mayInstall(Image image) throws IOException {
-        if (!speaksLevelOf(image)) {
+        if (!speaksLevelOf(image.map())) {
             return false;
         }
         Point offered = Point.of(image.map());
@@ -135,8 +150,8 @@ final class EraGuard implements NodeIdentity.Member {
     }
 
     /** If not, that is its objection. */
-    private boolean speaksLevelOf(Image image) {
-        Level level = Level.FAMILY.find(image.map(), "");
+    private boolean speaksLevelOf(Changes map) {
+        Level level = Level.FAMILY.find(map, "");
         if (level == null || Levels.OWN.has(level.number())) {
             return true;
         }

@@ -44,12 +44,20 @@ final class Broadcasts {
     }
 
     CompletableFuture<Void> requireAllFolders() {
-        return askEach(Wire.QUERY.encode(new Wire.Query("", "", 1))).thenAccept(listings -> {
+        return askEach(anyObject()).thenAccept(listings -> {
             if (listings.size() < placement.nodes().size()) {
                 throw ErrorCode.UNAVAILABLE.because(
                         "not every store node answers; start a lost one with an empty folder");
             }
         });
+    }
+
+    CompletableFuture<?> requireFoldersOfEveryObject() {
+        return new Round<>(Function.identity(), _ -> true).start(Wire.LIST, anyObject());
+    }
+
+    private static Buffer anyObject() {
+        return Wire.QUERY.encode(new Wire.Query("", "", 1));
     }
 
     private CompletableFuture<List<Wire.Listing>> askEach(Buffer query) {

@@ -255,6 +255,11 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
         return new Broadcasts(bulkCalls, placement).requireAllFolders();
     }
 
+    /** The same for enough of them that every object has a holder among those. */
+    public CompletableFuture<?> requireFoldersOfEveryObject() {
+        return new Broadcasts(bulkCalls, placement).requireFoldersOfEveryObject();
+    }
+
     @Override
     public CompletableFuture<Void> delete(List<String> names) {
         names.forEach(ObjectRules::checkName);
