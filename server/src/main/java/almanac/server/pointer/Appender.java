@@ -15,6 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -88,6 +89,11 @@ final class Appender extends LogAppenderBase {
                 if (signals.tryAcquire(sendWhatIsDue(), TimeUnit.NANOSECONDS)) {
                     signals.drainPermits();
                 }
+                if (isNewcomer()) {
+                    // This only has Ratis see how far it is, and give it up if it is silent. A busy leader would never
+                    // look.
+                    getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+                }
             }
         } finally {
             hangUp();
@@ -98,6 +104,18 @@ final class Appender extends LogAppenderBase {
     public void notifyLogAppender() {
         if (hasAppendEntries() && !rests()) {
             signals.release();
+        }
+    }
+
+    private boolean isNewcomer() {
+        return getServer().getRaftConf().getPeer(getFollowerId()) == null
+                && getLeaderState().isFollowerBootstrapping(getFollower());
+    }
+
+    /** A newcomer that answers but takes no entries counts as silent, or Ratis would wait for it for ever. */
+    private void noteAnswer(boolean isProgress) {
+        if (isProgress || !isNewcomer()) {
+            getFollower().updateLastRpcResponseTime();
         }
     }
 
@@ -233,7 +251,7 @@ final class Appender extends LogAppenderBase {
     }
 
     private void onAnswer(AppendEntriesReplyProto answer) throws ProtocolException {
-        getFollower().updateLastRpcResponseTime();
+        noteAnswer(answer.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && !answer.getIsHearbeat());
         long call = answer.getServerReply().getCallId();
         switch (answer.getResult()) {
             case SUCCESS -> {
@@ -256,7 +274,7 @@ final class Appender extends LogAppenderBase {
     /** A member that lacks what precedes the leader's log fetches an image, and comes back in a new run. */
     private void onAnswer(InstallSnapshotReplyProto answer) {
         FollowerInfo follower = getFollower();
-        follower.updateLastRpcResponseTime();
+        noteAnswer(answer.getResult() == InstallSnapshotResult.ALREADY_INSTALLED);
         switch (answer.getResult()) {
             case ALREADY_INSTALLED -> {
                 synchronized (this) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.port.PointerStore.Swap;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -25,6 +28,7 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,7 @@ final class MapStateMachine extends BaseStateMachine {
     private volatile Position snapshot;
     private volatile boolean behindLeadersLog;
     private volatile @Nullable Throwable logFailure;
+    private volatile @Nullable RaftLog log;
     private volatile @Nullable Path logFolder;
     private volatile @Nullable Path syncedSegment;
 
@@ -146,6 +151,27 @@ final class MapStateMachine extends BaseStateMachine {
     @Override
     public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
         logFailure = cause;
+    }
+
+    /**
+     * Ratis calls this before it closes its log, also when it closes itself. Release 3.3 then holds the log's lock while it waits for
+     * the thread that evicts the cache, which may be waiting for that lock. So that thread is ended here.
+     */
+    @Override
+    public void close() throws IOException {
+        try {
+            Field eviction = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
+            eviction.setAccessible(true);
+            if (log != null) {
+                ((AwaitToRun) eviction.get(log)).close();
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis has another log", e);
+        }
+    }
+
+    void keepsLog(RaftLog started) {
+        log = started;
     }
 
     @Override

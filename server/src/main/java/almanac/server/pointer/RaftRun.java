@@ -7,7 +7,6 @@ import almanac.server.config.NodeConfig;
 import almanac.server.net.Sockets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -35,10 +34,8 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
@@ -51,6 +48,9 @@ final class RaftRun implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftRun.class);
     private static final long MAX_PURGE_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** After a change of the voters has failed. The reconciler plans only between changes, and looks once a second. */
+    private static final long CHANGE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final RaftSettings settings;
     private final Path folder;
     private final List<String> votersAtStart;
@@ -62,6 +62,7 @@ final class RaftRun implements AutoCloseable {
     private final DiskWatch diskWatch;
     private final long startedNanos;
     private volatile CompletableFuture<?> changeOfVoters = CompletableFuture.completedFuture(true);
+    private volatile long nextChangeNanos = System.nanoTime();
     private long nextSnapshotAtBytes;
     private long purgedNanos = System.nanoTime();
 
@@ -104,6 +105,7 @@ final class RaftRun implements AutoCloseable {
             server.close();
             throw e;
         }
+        machine.keepsLog(division.getRaftLog());
         this.watch = new LeaderWatch(server, division, settings);
         this.diskWatch = new DiskWatch(server, division, settings);
         diskWatch.start();
@@ -183,18 +185,25 @@ final class RaftRun implements AutoCloseable {
         // The caller's view may be from before the last change ended.
         List<String> now = settledVoters();
         Voters change = new Voters(ids, now);
-        if (!now.isEmpty() && change.all().size() == change.certain().size() + 1) {
+        if (!now.isEmpty()
+                && System.nanoTime() - nextChangeNanos >= 0
+                && change.all().size() == change.certain().size() + 1) {
             List<RaftPeer> peers = ids.stream()
                     .map(id -> Optional.ofNullable(division.getRaftConf().getPeer(RaftPeerId.valueOf(id)))
                             .orElseGet(() -> newcomer.apply(id)))
                     .toList();
             try {
                 changeOfVoters = server.setConfigurationAsync(new SetConfigurationRequest(
-                        ClientId.randomId(),
-                        server.getId(),
-                        division.getMemberId().getGroupId(),
-                        0,
-                        peers));
+                                ClientId.randomId(),
+                                server.getId(),
+                                division.getMemberId().getGroupId(),
+                                0,
+                                peers))
+                        .whenComplete((reply, failure) -> {
+                            if (failure != null || !reply.isSuccess()) {
+                                nextChangeNanos = System.nanoTime() + CHANGE_PAUSE_NANOS;
+                            }
+                        });
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -362,18 +371,6 @@ final class RaftRun implements AutoCloseable {
     @Override
     public void close() throws IOException {
         diskWatch.close();
-        endCacheEviction();
         server.close();
-    }
-
-    /** Ratis 3.3 waits for that thread while it holds the log's lock, for which the thread may be waiting. */
-    private void endCacheEviction() {
-        try {
-            Field eviction = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
-            eviction.setAccessible(true);
-            ((AwaitToRun) eviction.get(division.getRaftLog())).close();
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("this version of Ratis has another log", e);
-        }
     }
 }

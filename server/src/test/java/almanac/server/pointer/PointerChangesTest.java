@@ -14,18 +14,21 @@ import almanac.server.config.SavedMembers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PointerChangesTest {
@@ -282,43 +285,103 @@ class PointerChangesTest {
         }
     }
 
-    /** With several groups, since a stall of the machine may end the change by chance, through an election or an idle moment. */
-    @Test
-    @KnownBug("faults4-2")
-    void changeOfVotersEndsThoughItsNewcomerGoesAway() throws Exception {
-        for (int round = 0; round < 5; round++) {
-            CompletableFuture<Boolean> calledIn = new CompletableFuture<>();
-            CompletableFuture<Boolean> gone = new CompletableFuture<>();
+    /** Swaps go on throughout, since Ratis also looks at a newcomer whenever it is idle. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void changeOfVotersEndsThoughItsNewcomerGoesAway(int voters) throws Exception {
+        int[] first = IntStream.range(0, voters).toArray();
+        int[] all = IntStream.rangeClosed(0, voters).toArray();
+        CompletableFuture<Boolean> calledIn = new CompletableFuture<>();
+        CompletableFuture<Boolean> gone = new CompletableFuture<>();
+        try (PointerGroup group = groupOf(voters)) {
             CodeInjectionForTesting.put(
                     Appender.STARTS,
-                    (_, follower, _) -> follower.toString().equals("p3") && calledIn.complete(true) && gone.join());
-            Path own = Files.createDirectory(folder.resolve("round-" + round));
-            try (PointerGroup group = PointerGroup.started(own, 3, Map.of())) {
-                group.want(0, 1, 2, 3);
-                group.start(3);
-                await("the newcomer is called in", () -> {
-                    group.put("key", "busy");
-                    return calledIn.isDone();
-                });
-                CompletableFuture<?> stopping = CompletableFuture.runAsync(() -> group.stop(3));
-                while (!stopping.isDone()) {
-                    group.put("key", "busy");
-                }
-                gone.complete(true);
-                group.want(0, 1, 2);
+                    (_, follower, _) ->
+                            follower.toString().equals("p" + voters) && calledIn.complete(true) && gone.join());
+            group.want(all);
+            group.start(voters);
+            awaitBusily(group, "the newcomer is called in", calledIn::isDone);
+            CompletableFuture<?> stopping = CompletableFuture.runAsync(() -> group.stop(voters));
+            awaitBusily(group, "it has stopped", stopping::isDone);
+            gone.complete(true);
 
-                assertThat(Soon.holds(Duration.ofSeconds(6), () -> {
-                            group.put("key", "busy");
-                            return !group.run(leaderOf(group, 0, 1, 2))
-                                    .settledVoters()
-                                    .isEmpty();
-                        }))
-                        .as("the change of voters has ended")
-                        .isTrue();
+            awaitSettled(group, first);
+
+            group.start(voters);
+            awaitSettled(group, all);
+        } finally {
+            gone.complete(true);
+            CodeInjectionForTesting.remove(Appender.STARTS);
+        }
+    }
+
+    /** It runs and is wanted, so it is called again. The reconciler must get to plan in between. */
+    @Test
+    void changeOfVotersEndsThoughItsNewcomerAnswersOnlyHeartbeats() throws Exception {
+        CompletableFuture<Boolean> calledIn = new CompletableFuture<>();
+        AtomicBoolean isFaulty = new AtomicBoolean();
+        CodeInjectionForTesting.put(PointerGroup.FOLLOWER_APPENDS, (member, _, arguments) -> {
+            if (member.toString().equals("p2")
+                    && isFaulty.get()
+                    && Arrays.stream(arguments)
+                            .anyMatch(argument ->
+                                    argument instanceof AppendEntriesRequestProto call && call.getEntriesCount() > 0)) {
+                calledIn.complete(true);
+                throw new IllegalStateException("the newcomer takes no entry");
+            }
+            return false;
+        });
+        try (PointerGroup group = groupOf(2)) {
+            isFaulty.set(true);
+            group.want(0, 1, 2);
+            group.start(2);
+            awaitBusily(group, "the newcomer is called in", calledIn::isDone);
+
+            awaitSettled(group, 0, 1);
+
+            isFaulty.set(false);
+            awaitSettled(group, 0, 1, 2);
+        } finally {
+            CodeInjectionForTesting.remove(PointerGroup.FOLLOWER_APPENDS);
+        }
+    }
+
+    /** The member goes just as the entry with both lists of voters reaches a follower. */
+    @ParameterizedTest
+    @CsvSource({"3,4,newcomer", "4,5,leader", "4,3,leader"})
+    void changeOfVotersEndsThoughAMemberGoesAwayInItsMidst(int before, int after, String victim) throws Exception {
+        int[] wanted = IntStream.range(0, after).toArray();
+        CompletableFuture<String> leader = new CompletableFuture<>();
+        CompletableFuture<Boolean> gone = new CompletableFuture<>();
+        CodeInjectionForTesting.put(PointerGroup.FOLLOWER_APPENDS, (_, sender, arguments) -> {
+            if (Arrays.stream(arguments)
+                    .anyMatch(argument -> argument instanceof AppendEntriesRequestProto call
+                            && call.getEntriesList().stream()
+                                    .anyMatch(entry ->
+                                            entry.getConfigurationEntry().getOldPeersCount() > 0))) {
+                leader.complete(sender.toString());
+                gone.join();
+            }
+            return false;
+        });
+        try (PointerGroup group = PointerGroup.started(folder, before, Map.of("pointer_voters", "5"))) {
+            int lost;
+            try {
+                group.want(wanted);
+                group.start(wanted);
+                await("the change is under way", leader::isDone);
+                lost = victim.equals("leader") ? Integer.parseInt(leader.join().substring(1)) : before;
+                CompletableFuture<?> stopping = CompletableFuture.runAsync(() -> group.stop(lost));
+                Soon.holds(Duration.ofSeconds(2), stopping::isDone);
+                gone.complete(true);
+                stopping.join();
             } finally {
                 gone.complete(true);
-                CodeInjectionForTesting.remove(Appender.STARTS);
             }
+
+            awaitSettled(group, wanted);
+        } finally {
+            CodeInjectionForTesting.remove(PointerGroup.FOLLOWER_APPENDS);
         }
     }
 
@@ -376,6 +439,35 @@ class PointerChangesTest {
                         .contains("later");
             }
         }
+    }
+
+    /** One more has been a voter, and is stopped. So an even number are left, as in the middle of a replacement. */
+    private PointerGroup groupOf(int voters) throws IOException {
+        PointerGroup group = PointerGroup.started(folder, voters + 1, Map.of("pointer_voters", "5"));
+        int[] left = IntStream.range(0, voters).toArray();
+        group.stop(voters);
+        group.want(left);
+        awaitVoters(group, left);
+        return group;
+    }
+
+    private static void awaitBusily(PointerGroup group, String what, BooleanSupplier condition) {
+        await(what, () -> {
+            group.put("key", "busy");
+            return condition.getAsBoolean();
+        });
+    }
+
+    /** As the reconciler sees it. */
+    private static void awaitSettled(PointerGroup group, int... members) {
+        List<String> ids =
+                IntStream.of(members).mapToObj(member -> "p" + member).toList();
+        awaitBusily(
+                group,
+                "the voters have settled as " + ids,
+                () -> IntStream.of(members)
+                        .mapToObj(group::service)
+                        .anyMatch(member -> member != null && ids.equals(member.settledVoters())));
     }
 
     private static int leaderOf(PointerGroup group, int... members) {

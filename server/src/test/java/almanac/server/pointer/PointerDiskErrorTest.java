@@ -1,13 +1,22 @@
 package almanac.server.pointer;
 
+import static almanac.server.pointer.PointerGroup.FOLLOWER_APPENDS;
 import static almanac.server.pointer.PointerGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -15,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One member meets a disk error while another is away, so that no quorum could admit it anew. */
 class PointerDiskErrorTest {
-    private static final String FOLLOWER_APPENDS = "RaftServerImpl.appendEntries";
 
     @TempDir
     Path folder;
@@ -46,6 +54,42 @@ class PointerDiskErrorTest {
 
             members.limitFileBytes(0, "unlimited");
             members.awaitReady();
+        }
+    }
+
+    /** The thread that evicts the log's cache is made to ask for the log's lock just as it is told to end. */
+    @Test
+    void ratisThatClosesItselfWaitsForNoThreadThatNeedsItsLock() throws Exception {
+        try (PointerGroup group = PointerGroup.started(folder, 1, Map.of())) {
+            group.put("key", "kept");
+            RaftServer.Division division = (RaftServer.Division) PointerGroup.field(group.run(0), "division");
+            SegmentedRaftLog log = (SegmentedRaftLog) division.getRaftLog();
+            CountDownLatch evicts = new CountDownLatch(1);
+            CompletableFuture<Boolean> gotLock = new CompletableFuture<>();
+            AwaitToRun eviction = new AwaitToRun("test", () -> {
+                evicts.countDown();
+                while (!Thread.currentThread().isInterrupted()) {
+                    LockSupport.park();
+                }
+                gotLock.complete(
+                        CompletableFuture.runAsync(() -> log.writeLock().close())
+                                .orTimeout(30, TimeUnit.SECONDS)
+                                .handle((_, failure) -> failure == null)
+                                .join());
+            });
+            Field field = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
+            field.setAccessible(true);
+            ((AwaitToRun) field.get(log)).close();
+            field.set(log, eviction.start());
+            await("it evicts", () -> {
+                eviction.signal();
+                return evicts.getCount() == 0;
+            });
+
+            division.close();
+
+            assertThat(gotLock.join()).isTrue();
+            assertThat(group.read()).containsEntry("key", "kept");
         }
     }
 

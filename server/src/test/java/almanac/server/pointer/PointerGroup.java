@@ -52,6 +52,9 @@ import org.apache.ratis.util.FileUtils;
 
 /** A formatted group of pointer nodes that can run in this process, and a client of it. */
 final class PointerGroup implements AutoCloseable {
+    /** Where Ratis lets a test hold up or fail a follower. */
+    static final String FOLLOWER_APPENDS = "RaftServerImpl.appendEntries";
+
     private static final int FIRST_PORT = 21000;
     private static final int PORTS = 900;
     private static final long PATIENCE_MILLIS = 90_000;

@@ -1,5 +1,6 @@
 package almanac.server.pointer;
 
+import static almanac.server.pointer.PointerGroup.FOLLOWER_APPENDS;
 import static almanac.server.pointer.PointerGroup.await;
 import static almanac.server.pointer.PointerGroup.field;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,7 +37,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Disks and connections that are slow or silent, but never fail. */
 class PointerStallTest {
     private static final String LOG_WRITER_STARTS = "SegmentedRaftLogWorker.runWorker";
-    private static final String FOLLOWER_APPENDS = "RaftServerImpl.appendEntries";
 
     @TempDir
     Path folder;
