@@ -11,6 +11,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.members.Policy;
 import almanac.engine.members.Reconciler;
 import almanac.engine.members.Requests;
+import almanac.reference.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -91,6 +92,26 @@ class HealingTest {
 
             scene.cluster.within(
                     rounds, "they go", () -> Collections.disjoint(files, scene.cluster.objects.names("base/")));
+        });
+    }
+
+    @Test
+    @KnownBug("erasures-day-restarts-at-level-6")
+    void changeOfTheMembersKeepsThoseFilesNoLongerAtLevel6Either() {
+        long historyMillis = 600_000;
+        Scene.atLevel(6, Scene.settings(7, historyMillis, historyMillis, Scene.TINY), scene -> {
+            Fleet fleet = new Fleet(scene, STANDARD, List.of("pointer-1", "pointer-2", "pointer-3", "store-1"));
+            long rounds = 4 * scene.cluster.settings.cleaningMillis();
+            scene.replace("", Scene.file(100, "named"));
+            List<String> files = List.copyOf(scene.cluster.objects.names("base/"));
+            fleet.crash("pointer-1");
+            awaitVoters(fleet, 2, 3);
+            IntStream.range(0, 5).forEach(night -> scene.replace("", Scene.file(100, "later" + night)));
+            fleet.pass(historyMillis / 2);
+            fleet.add("store-2");
+            fleet.pass(historyMillis / 2 + 2 * rounds);
+
+            assertThat(scene.cluster.objects.names("base/")).doesNotContainAnyElementsOf(files);
         });
     }
 

@@ -90,7 +90,10 @@ final class Scene {
 
     /** The same at a level, with a way back that lasts a week. */
     static void atLevel(int level, Consumer<Scene> script) {
-        Settings settings = settings(DAY_MILLIS, 7 * DAY_MILLIS, Settings.Sizes.DEFAULT);
+        atLevel(level, settings(DAY_MILLIS, 7 * DAY_MILLIS, Settings.Sizes.DEFAULT), script);
+    }
+
+    static void atLevel(int level, Settings settings, Consumer<Scene> script) {
         World.run(
                 1,
                 outside -> script.accept(new Scene(outside, settings, 1000, Cluster.MEMBERS, RemoteZones.NONE, level)));

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One wait for every voter to have applied what the leader has applied now. Ratis applies only entries that its own log has
- * synced, so their disks then hold as much. On the event loop of the calls.
+ * One wait for every voter to have applied what the leader has applied now. Unless a member says that it is stalled, it has
+ * applied only entries that its own log has synced, so their disks then hold as much. On the event loop of the calls.
  */
 final class Laggards {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -43,6 +43,7 @@ final class Laggards {
                 .filter(id -> reports.stream()
                         .noneMatch(report -> report.id().equals(id)
                                 && report.runs(target.groupId())
+                                && !report.stalled()
                                 && !target.isAfter(report.position())))
                 .toList();
         if (behind.isEmpty()) {

@@ -42,6 +42,8 @@ final class MapStateMachine extends BaseStateMachine {
     private final Path runFolder;
     private final Runnable onChange;
     private final AtomicLong appliedBytes = new AtomicLong();
+    private final AtomicLong truncations = new AtomicLong();
+    private final AtomicLong syncedTruncations = new AtomicLong();
     private volatile List<RaftPeer> settledVoters;
     private volatile Position snapshot;
     private volatile boolean behindLeadersLog;
@@ -138,7 +140,22 @@ final class MapStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Void> truncate(long logIndex) {
         syncedSegment = null;
+        truncations.incrementAndGet();
         return completedFuture(null);
+    }
+
+    /** How many Ratis has begun. */
+    long truncations() {
+        return truncations.get();
+    }
+
+    void truncationsAreSynced(long count) {
+        syncedTruncations.accumulateAndGet(count, Math::max);
+    }
+
+    /** Until a truncation has run, Ratis counts the entries that are to go as synced, and may apply those that replace them. */
+    boolean mayBeAheadOfDisk() {
+        return syncedTruncations.get() < truncations.get();
     }
 
     /** Never completes: {@link Member} fetches an image and starts a new run from it. */

@@ -170,6 +170,10 @@ final class RaftRun implements AutoCloseable {
         if (appliedBytes >= nextSnapshotAtBytes && !machine.settledVoters().isEmpty()) {
             long previousIndex = machine.getLatestSnapshot().getIndex();
             Image image = admission().image();
+            if (machine.mayBeAheadOfDisk()) {
+                // After a power cut, the entries that were to go would be replayed on it.
+                return;
+            }
             long snapshotBytes = MemberDisk.writeSnapshot(folder, image);
             machine.snapshotTaken(image.position());
             if (!otherIsCatchingUp || System.nanoTime() - purgedNanos > MAX_PURGE_DELAY_NANOS) {
@@ -340,9 +344,9 @@ final class RaftRun implements AutoCloseable {
         return machine.isBehindLeadersLog() && !division.getInfo().isLeader();
     }
 
-    /** Whether entries have waited for a sync for some elections' time. */
+    /** Whether entries have waited for a sync for some elections' time, or may have been applied without one. */
     boolean isStalled() {
-        return diskWatch.isStalled();
+        return diskWatch.isStalled() || machine.mayBeAheadOfDisk();
     }
 
     void renewPledgeIfDeleted() throws IOException {

@@ -12,7 +12,7 @@ import java.util.List;
  * @param ticket random, and new for each process and each run; an invitation to a new group names one
  * @param position what it has applied if it runs, and the end of its log if it waits
  * @param slow whether it should lead only if no other can
- * @param stalled whether it runs, yet its log has synced nothing for a while
+ * @param stalled whether it runs, yet its log has synced nothing for a while, or has yet to drop entries that were replaced
  * @param forced whether the operator has told it not to wait for absent members
  * @param invited if it founded its group, the tickets of those who may enter with no barrier
  * @param turn its place in the queue of founders: 0, unless it has tried to found a group and not been ready since

@@ -29,7 +29,7 @@ import org.apache.ratis.util.ProtoUtils;
 final class SyncedAppends {
     private final RaftServer server;
     /** Completes once every append so far has been synced, or has failed. */
-    private CompletableFuture<?> settled = CompletableFuture.completedFuture(true);
+    private volatile CompletableFuture<?> settled = CompletableFuture.completedFuture(true);
 
     SyncedAppends(RaftServer server) {
         this.server = server;
@@ -55,8 +55,15 @@ final class SyncedAppends {
     /** The flush index alone won't do: until a waiting truncation has run, it counts the entries that are to go. */
     private synchronized CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request)
             throws IOException {
-        CompletableFuture<AppendEntriesReplyProto> reply = appendInOneStep(request);
+        RaftServer.Division division = divisionOf(request.getServerRequest().getRaftGroupId());
+        CompletableFuture<AppendEntriesReplyProto> reply = appendInOneStep(division, request);
         settled = CompletableFuture.allOf(settled, reply).handle((_, _) -> true);
+        MapStateMachine machine = machineOf(division);
+        if (machine.mayBeAheadOfDisk()) {
+            long count = machine.truncations();
+            // The entries that come before this append has settled may be applied too early as well.
+            var _ = settled.thenCompose(_ -> settled).thenRun(() -> machine.truncationsAreSynced(count));
+        }
         return settled.thenCompose(_ -> reply).thenApply(answer -> {
             if (answer.getResult() == AppendResult.SUCCESS) {
                 acknowledge(request, answer.getMatchIndex());
@@ -70,9 +77,8 @@ final class SyncedAppends {
      * lacks entries which are then acknowledged, and a member that had come to lead would have its own entries overwritten.
      * So that lock is held throughout. The sync still comes after it.
      */
-    private CompletableFuture<AppendEntriesReplyProto> appendInOneStep(AppendEntriesRequestProto request)
-            throws IOException {
-        RaftServer.Division division = divisionOf(request.getServerRequest().getRaftGroupId());
+    private CompletableFuture<AppendEntriesReplyProto> appendInOneStep(
+            RaftServer.Division division, AppendEntriesRequestProto request) throws IOException {
         // To become a follower, Ratis waits for threads that need the lock.
         if (!division.getInfo().isFollower()) {
             AppendEntriesReplyProto answer =

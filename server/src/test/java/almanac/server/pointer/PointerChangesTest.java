@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -319,6 +320,8 @@ class PointerChangesTest {
     @Test
     void changeOfVotersEndsThoughItsNewcomerAnswersOnlyHeartbeats() throws Exception {
         CompletableFuture<Boolean> calledIn = new CompletableFuture<>();
+        CompletableFuture<Boolean> joined = new CompletableFuture<>();
+        CompletableFuture<Boolean> lags = new CompletableFuture<>();
         AtomicBoolean isFaulty = new AtomicBoolean();
         CodeInjectionForTesting.put(PointerGroup.FOLLOWER_APPENDS, (member, _, arguments) -> {
             if (member.toString().equals("p2")
@@ -333,8 +336,16 @@ class PointerChangesTest {
         });
         try (PointerGroup group = groupOf(2)) {
             isFaulty.set(true);
+            CodeInjectionForTesting.put(
+                    Appender.STARTS,
+                    (_, follower, _) -> follower.toString().equals("p2") && joined.complete(true) && lags.join());
             group.want(0, 1, 2);
             group.start(2);
+            awaitBusily(group, "the newcomer has its image", joined::isDone);
+            // Ratis would take one for caught up that lacks fewer entries.
+            IntStream.rangeClosed(0, RaftServerConfigKeys.STAGING_CATCHUP_GAP_DEFAULT)
+                    .forEach(_ -> group.put("key", "busy"));
+            lags.complete(true);
             awaitBusily(group, "the newcomer is called in", calledIn::isDone);
 
             awaitSettled(group, 0, 1);
@@ -342,6 +353,8 @@ class PointerChangesTest {
             isFaulty.set(false);
             awaitSettled(group, 0, 1, 2);
         } finally {
+            lags.complete(true);
+            CodeInjectionForTesting.remove(Appender.STARTS);
             CodeInjectionForTesting.remove(PointerGroup.FOLLOWER_APPENDS);
         }
     }

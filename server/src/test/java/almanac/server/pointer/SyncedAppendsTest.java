@@ -79,6 +79,37 @@ class SyncedAppendsTest {
     }
 
     @Test
+    void memberVouchesForNoEntryWhileATruncationWaitsForItsDisk(@TempDir Path folder) throws Exception {
+        CompletableFuture<Boolean> disk = new CompletableFuture<>();
+        CodeInjectionForTesting.put(LOG_WRITER_STARTS, (_, _, _) -> disk.join());
+        try (PointerGroup group = new PointerGroup(folder, 3, PATIENT);
+                RaftRun run = follower(group);
+                RaftLink leader = open(group, heartbeat(group))) {
+            try {
+                AppendEntriesRequestProto first = withEntry(heartbeat(group));
+                long term = first.getLeaderTerm() + 1;
+                leader.ask(first);
+                PointerGroup.await("it has the entry", run::hasEntriesToApply);
+                assertThat(run.isStalled()).isFalse();
+
+                leader.ask(first.toBuilder()
+                        .setLeaderTerm(term)
+                        .setEntries(0, first.getEntries(0).toBuilder().setTerm(term))
+                        .build());
+                PointerGroup.await(
+                        "it has replaced it", () -> run.silence().logEnd().term() == term);
+
+                assertThat(run.isStalled()).isTrue();
+            } finally {
+                disk.complete(true);
+            }
+            PointerGroup.await("its disk is level", () -> !run.isStalled());
+        } finally {
+            CodeInjectionForTesting.remove(LOG_WRITER_STARTS);
+        }
+    }
+
+    @Test
     void candidateThatLacksAnAcknowledgedEntryGetsNoVote(@TempDir Path folder) throws Exception {
         try (PointerGroup group = new PointerGroup(folder, 3, PATIENT);
                 RaftRun run = follower(group);
