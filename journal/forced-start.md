@@ -36,6 +36,20 @@ A drop or a new file gets that 503 too while a run of the table has a remnant, s
 | Each revocation leaves a mark in the store | It takes a level, and the disks that a forced start lacks may be the ones with the mark |
 | **Suspend all, as a recovery does** | Chosen. The operator is present, and knows what was revoked |
 
+## Older disks
+
+The cleaner waits for the voters' disks, but can't wait for [a copy of one](bugs/restored-pointer-disk-names-deleted-files.md). Another model added this.
+
+| Option | |
+|---|---|
+| Keep the files for any disk | A purge must erase them |
+| Save only the heads of the tables whose files go | It is smaller. But a head must agree with its placement, its tenant, its erasure, the horizon and the level, and a shared segment serves thousands of tables. Each of those would need an argument of its own |
+| Find each table's latest snapshot in the store | The store can't tell which were committed |
+| **Save the whole map before a deletion** | Chosen. It is what a disk that stopped at that revision would hold, and a start from such a disk was already right |
+
+The cleaner passes a barrier between the put and the deletion. So the old group still worked when the copy was whole, and a forced start, which looks later, finds it.
+The wait for the voters stays. It is all that level 6 has, and it helps where the store's disks are lost with the pointer nodes'.
+
 ## Tests
 
 The simulation's pointer store can now go on from an earlier map, by the same `ForcedStart.mapAfter` as a real node. `OlderMapTest` does that among running nodes.

@@ -1,11 +1,11 @@
 # A change of voters never ends if its newcomer goes away
 
-Names: faults4-2, pointer-member-hangs-as-it-stops
-State: open
+Names: faults4-2
+State: fixed
 
 ## Who found it
 
-An independent tester, which is a model.
+An independent tester, which is a model. Another model fixed it.
 
 ## How it showed
 
@@ -15,11 +15,20 @@ A spare was called in for a lost voter, and was lost before it had caught up. Th
 
 Ratis 3.3.0 gives a silent newcomer up only in `checkStaging`, which runs when the newcomer answers or the leader's queue of events is idle. Commits and barriers keep that queue busy. So `RaftRun.settledVoters` stays empty, and no other change begins.
 
+Ratis also waits for ever for a newcomer that answers heartbeats but takes no entries, since it counts any answer as progress.
+
 ## Fix
 
-None was tried. The leader could step down once a change has made no progress for some elections.
+The sender to a newcomer has Ratis look at it on each turn, and counts only an answer that takes entries. Ratis then gives the change up after its own limit, 5.4 s by default. The leader begins no other for 3 s, since the reconciler plans only between changes.
+Stepping down would end the change too, but would stop all writes again and again beside a newcomer that runs and can't be reached.
+
+`cluster add`, `join`, `remove` and the automatic replacement all change the voters by this one path, a member at a time.
+
+## Cost
+
+A newcomer that needs over 5.4 s for one call of entries is given up and called again. It keeps what it has taken.
 
 ## Test
 
-`PointerChangesTest.changeOfVotersEndsThoughItsNewcomerGoesAway` is expected to fail, and shows faults4-2.
-[The deadlock that is left in Ratis's closing](pointer-member-hangs-as-it-stops.md) is another wait of Ratis without an end. No test forces that race.
+In `PointerChangesTest`, `changeOfVotersEndsThoughItsNewcomerGoesAway` grows to three and to five voters, and `changeOfVotersEndsThoughItsNewcomerAnswersOnlyHeartbeats` has the second case.
+`changeOfVotersEndsThoughAMemberGoesAwayInItsMidst` stops the newcomer or the leader while both lists of voters are in force. Ratis already handled that.

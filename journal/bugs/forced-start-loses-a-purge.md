@@ -1,7 +1,7 @@
 # A forced start that loses a purge, or several replaces, damages the whole table
 
-Names: test-oper-2, try-forced-2, try-forced-3
-State: fixed for the disk of a voter, and for a day for that of a third voter that had no successor. [Older disks](restored-pointer-disk-names-deleted-files.md) are open
+Names: test-oper-2, try-forced-2, try-forced-3, erasures-day-restarts-at-level-6
+State: fixed for the disk of a voter, and for a day for that of a third voter that had no successor. [Older disks](restored-pointer-disk-names-deleted-files.md) have a fix of their own. At level 6 it is open that each change of the members starts that day again
 
 ## Who found it
 
@@ -30,7 +30,7 @@ Two more ways led to the same damage:
 |---|---|
 | Keep only what the absent voter's log names | Nobody knows where the log of a node that is away ends |
 | Wait for a former voter until it is removed | One dead node of three would fill the store, unless a person acts. That is far likelier than two lost disks on top of it |
-| Keep a copy of the map in the store, and force from the later of the two | It would cover any disk, and hold nothing up. Not built: see [the open bug](restored-pointer-disk-names-deleted-files.md) |
+| Keep a copy of the map in the store, and force from the later of the two | It would cover any disk, and hold nothing up. It was [added later](restored-pointer-disk-names-deleted-files.md) |
 
 A second tester, also a model, found two gaps in that last rule, and a third model closed them:
 
@@ -45,4 +45,4 @@ Lowering `pointer_voters` to two also holds for a day. The builder's troubles na
 ## Test
 
 In `OlderMapTest`: `tableOutlastsTheLossOfAPurgeOrOfMoreReplacesThanItsHistoryKeeps`, `everyVersionOfAVotersMapOutlastsWhateverFollowedItsLeaving`, `erasureWaitsForAnAbsentVoterAndEndsOnItsReturn` and `roundThatReadTheLostMapDeletesNothingAfterTheForce`.
-With those, `HealingTest.filesOfAVoterThatWentWithNoSuccessorStayUntilIt` fails without its check. It also has a voter that stores, members and builders that change during the day, and a second absence. `PointerRecoveryTest.barrierOfAllVotersWaitsForEachVoterAndForNoSpare` runs the new barrier on real members.
+With those, `HealingTest.filesOfAVoterThatWentWithNoSuccessorStayUntilIt` fails without its check. It also has a voter that stores, members and builders that change during the day, and a second absence. `HealingTest.changeOfTheMembersKeepsThoseFilesNoLongerAtLevel6Either` is expected to fail. `PointerRecoveryTest.barrierOfAllVotersWaitsForEachVoterAndForNoSpare` runs the new barrier on real members.

@@ -15,6 +15,8 @@ import almanac.engine.core.Role;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.port.Troubles;
+import almanac.engine.protocol.Part;
+import almanac.engine.protocol.Upload;
 import almanac.engine.task.Tasks;
 import java.util.List;
 
@@ -36,6 +38,9 @@ final class OlderMaps {
 
     /** Of the last map that this cleaner has saved, and seen to precede any forced start. */
     private long savedRevision;
+
+    /** The record of a part can quote a column or a key. So while the saved map has any, a pending erasure needs a new one. */
+    private boolean hasSavedParts;
 
     /** The latest that a deletion has gone by, or is to. */
     private long neededRevision;
@@ -62,7 +67,10 @@ final class OlderMaps {
     boolean mayReturn(Versioned<Recovered> lastLoss, List<Versioned<Erasure>> erasures) {
         Troubles troubles = node.scheduler().troubles();
         isTrouble = !troubles.attempt(WORK, () -> requireNone(lastLoss));
-        long erased = erasures.stream().map(Versioned::generation).reduce(0L, Math::max);
+        long erased = hasSavedParts
+                        && erasures.stream().anyMatch(erasure -> !erasure.get().isDone())
+                ? node.catalog().revision()
+                : erasures.stream().map(Versioned::generation).reduce(0L, Math::max);
         return isTrouble || !troubles.attempt("save the map", () -> ruleOutAllBefore(erased, lastLoss));
     }
 
@@ -80,6 +88,9 @@ final class OlderMaps {
         if (savedRevision >= neededRevision || Level.of(node.catalog()) < StoredMaps.LEVEL) {
             return;
         }
+        boolean hasParts = node.catalog().stream(Part.SIZES, "", "")
+                .anyMatch(part -> Upload.isRecorded(node.catalog(), Part.uploadOf(part)));
+        hasSavedParts |= hasParts;
         long saved;
         try {
             saved = StoredMaps.save(node);
@@ -92,6 +103,7 @@ final class OlderMaps {
         // A forced start that has looked before the put would know nothing of it.
         requireNone(lastLoss);
         savedRevision = saved;
+        hasSavedParts = hasParts;
     }
 
     private void requireNone(Versioned<Recovered> lastLoss) {

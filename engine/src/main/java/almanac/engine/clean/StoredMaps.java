@@ -1,11 +1,15 @@
 package almanac.engine.clean;
 
+import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Ids;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
+import almanac.engine.protocol.Part;
+import almanac.engine.protocol.Upload;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Tasks;
@@ -17,8 +21,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,10 +50,17 @@ public final class StoredMaps {
 
     private StoredMaps() {}
 
-    /** Saves the mirror, deletes the earlier copies, and returns its revision. Tasks only. */
+    /** Saves the mirror without the parts of ended uploads, deletes the earlier copies, and returns its revision. Tasks only. */
     static long save(Node node) {
-        long revision = node.catalog().revision();
-        List<Change> records = node.catalog().share(null).toList();
+        Catalog catalog = node.catalog();
+        long revision = catalog.revision();
+        Set<String> ofEndedUploads = catalog.stream(Part.SIZES, "", "")
+                .filter(part -> !Upload.isRecorded(catalog, Part.uploadOf(part)))
+                .map(Versioned::key)
+                .collect(Collectors.toSet());
+        List<Change> records = catalog.share(null)
+                .filter(record -> !ofEndedUploads.contains(record.key()))
+                .toList();
         List<List<Change>> pieces = node.compute(() -> cut(records));
         // Two cleaners may cut the same revision differently.
         String stem = PREFIX + Ids.text(revision) + "x" + Ids.text(Ids.next(node.scheduler())) + "x";

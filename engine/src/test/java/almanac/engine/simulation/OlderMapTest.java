@@ -480,7 +480,7 @@ class OlderMapTest {
         scene.outside.sleep(2000);
     }
 
-    private static Optional<Changes> storedMapAfter(Scene scene, long revision) {
+    static Optional<Changes> storedMapAfter(Scene scene, long revision) {
         return StoredMaps.latestAfter(revision, scene.cluster.objects.portOf(scene.outside), scene.outside::await);
     }
 

@@ -11,6 +11,7 @@ import almanac.engine.core.Encoding;
 import almanac.engine.core.Levels;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Body;
+import almanac.engine.protocol.Part;
 import almanac.format.cells.ColumnChange;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -53,6 +54,8 @@ class PendingErasuresTest {
                     : engine.builder().parts().abort(TABLE, caller, id));
             awaitDone(scene);
             assertThat(scene.cluster.objects.names("")).doesNotContainAnyElementsOf(parts);
+            assertThat(Part.SIZES.in(OlderMapTest.storedMapAfter(scene, 0).orElseThrow()))
+                    .isEmpty();
             assertStoreLacksTheSecret(scene);
             assertThat(scene.rows()).containsExactly(commits ? "k,2" : "k,1");
         });

@@ -2,8 +2,10 @@ package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.clean.StoredMaps;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.ObjectNames;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +26,10 @@ class StrangersTest {
 
             scene.passHours(72);
 
-            assertThat(scene.cluster.objects.names("")).containsExactlyInAnyOrderElementsOf(strangers);
+            List<String> left = new ArrayList<>(scene.cluster.objects.names(StoredMaps.PREFIX));
+            assertThat(left).as("the map that the deletion went by").hasSize(1);
+            left.addAll(strangers);
+            assertThat(scene.cluster.objects.names("")).containsExactlyInAnyOrderElementsOf(left);
         });
     }
 }

@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.PointerStore.SwapResult.Applied;
+import almanac.server.identity.Inquest;
+import almanac.server.identity.Refusal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -17,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -84,6 +88,50 @@ class PointerRecoveryTest {
             group.startAll();
 
             assertThat(group.read()).isEqualTo(Map.of("key", "kept"));
+        }
+    }
+
+    @Test
+    void forcedStartGoesOnFromTheStoresMapAmongItsOwnVoters() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 1, Map.of())) {
+            group.put("key", "on the disk");
+            group.stop(0);
+            group.saveDisk(0);
+            group.start(0);
+            group.put("key", "in the store");
+            group.stop(0);
+            Changes last = new MemberDisk(group.folder(0).resolve("pointer"))
+                    .load()
+                    .orElseThrow()
+                    .map();
+            Membership without = Membership.of(last).without("p0").withVoters(List.of("successor"));
+            Changes stored = new Changes(
+                    last.revision(),
+                    true,
+                    last.changes().stream()
+                            .map(record -> record.key().equals(Membership.FAMILY.key(""))
+                                    ? new Change(
+                                            record.key(),
+                                            record.generation(),
+                                            Membership.FAMILY.encoder().apply(without))
+                                    : record)
+                            .toList());
+            group.rollBack(0);
+            PointerService.force(group.cluster, group.node(0));
+
+            group.start(0, (_, forced, _) -> {
+                if (!forced) {
+                    throw new Refusal("The store has seen more");
+                }
+                return new Inquest.Findings(List.of(), Set.of(), stored);
+            });
+
+            assertThat(group.readAfterForce()).isEqualTo(Map.of("key", "in the store"));
+            Changes now = group.store.changesAfter(0).join();
+            assertThat(now.revision()).isGreaterThan(last.revision() + (1L << 32));
+            assertThat(Membership.of(now).voters()).containsExactly("p0");
+            assertThat(Membership.of(now).isRemaining("p0")).isTrue();
+            assertThat(Membership.of(now).retired()).isEmpty();
         }
     }
 
