@@ -88,8 +88,8 @@ public record Inquest(
         } else {
             stored = StoredMaps.latestAfter(map.revision(), store, CompletableFuture::join);
         }
-        return stored.filter(later ->
-                Point.of(later) instanceof Point point && point.identity().isOfLine(end.identity()));
+        return stored.filter(
+                later -> Objects.requireNonNull(Point.of(later)).identity().isOfLine(end.identity()));
     }
 
     /** Whether the store knows of no era after the map's. Blocks, and fails while the store can't be asked. */
