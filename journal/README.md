@@ -151,6 +151,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A lease for tenants' tokens, and what a revocation reaches](token-lease.md)
 - [Tokens with tables, an expiry and two more levels](rights.md)
 - [One admission for overload](one-admission.md)
+- [Waiting holds no place](waiting-holds-no-place.md)
 - [Why surges missed their targets](surges.md)
 - [Lookups over HTTP in a surge](http-surges.md)
 - [Counting what tenants and tables use](usage.md)

@@ -1,7 +1,7 @@
-# A large `POST /v1/edits` gets 429 from its own committer on every try
+# A large `POST /v1/edits` got 429 from its own committer on every try
 
 Names: many-edits-wait-for-their-own-body
-State: open
+State: fixed
 
 ## Who found it
 
@@ -18,16 +18,17 @@ So a body that holds about half of the budget leaves its own writes no room. By 
 
 Smaller requests, a node that doesn't commit, and a token for all tenants avoid it. The Java client sends at most 1 MiB at a time.
 
-## Options
+## Fix
 
-| Option | Why it wasn't taken |
-|---|---|
-| Give back the body's charge during each round, as a batch does | The committer charges only the round, so most of the memory would be uncounted |
-| Count the body under a second share while it is sent | A tenant could then hold three quarters of a node, and a body that nearly fills the budget would still find no room |
-| Tell the committer what its local sender holds | A small edit could get 413, as its key's outcome, for the size of the others |
+While a request that holds over a quarter of the budget sends its edits, the committer on its node leaves those bytes out of the tenant's other work. New requests still count them, so a second such body finds no room.
+They play no part in a committer's 413, so no small edit gets that as its key's outcome. Rounds shrink to what fits beside the body, and a body that leaves no room for one gets 413 before anything is sent.
 
-A whole cure needs the second or the third, and a 413 for any body that leaves no room for one round.
+Two other ways were rejected. Giving the body's charge back during a round would leave most of the memory uncounted. A second share for bodies would let each new one in as if it were alone.
+
+## Cost
+
+Beside such a body, a tenant's writes can take its total at that node to about five sixths of the budget.
 
 ## Test
 
-`LoneRequestsTest.manyEditsThatFillHalfOfTheirCommitterAreNotToldToTryAgain`, with `@KnownBug`.
+`LoneRequestsTest.manyEditsThatFillHalfOfTheirCommitterAreNotToldToTryAgain`, which now requires that all 1,400 are saved. No test reaches the 413.

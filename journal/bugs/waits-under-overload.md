@@ -21,12 +21,21 @@ Models, in benchmarks and in testers' runs.
 
 ## Cause
 
-A connection's names are served in their order, so its real tables wait behind its unknown tenants. The other cases take a lack of processor time or a slow disk, and their records say how far each was traced.
+A connection's names were served in their order, so its real tables waited behind its unknown tenants. The other cases take a lack of processor time or a slow disk, and their records say how far each was traced.
 
 ## Fix
 
-None was tried beyond what those records tell.
+Two cases are fixed.
+
+- **Unknown tenants.** A node's errands take turns by tenant, then by connection, and then between a connection's tables and its lists.
+- **The closed RESP connection.** A connection's buffers were charged to the share that its tenant's requests had filled, and it was ended if they grew. A model showed that on real processes, with long polls to fill the share. Up to 1 MiB of them now
+  goes to a second share, while a sixth of the budget stays free. Nothing proves that the one close which was seen had this cause. A connection is still ended if the whole node is that full.
+
+Long polls now [end with their clients](reads-outlive-their-clients.md). The wait of up to a second while thousands arrive was not traced further.
+
+The late refusals were left as they are. Refusing at once [was measured](../one-admission.md#a-refusal-over-http-is-not-cheap), and cost a third of the goodput without making refusals prompt. Nothing was tried for the last three cases.
 
 ## Test
 
-`FollowersTest.tableGoesAheadOfItsOwnFollowersThousandsOfUnknownTenants` is expected to fail, and shows the first case. The others show only on starved machines, and not on every run.
+`FollowersTest.tableGoesAheadOfItsOwnFollowersThousandsOfUnknownTenants` and `LoneRequestsTest.tenantThatHasNoRoomOrTurnIsRefusedOneCommandOrEditAtATime` show the two fixes.
+`LookupRoundsTest.firstRefusalsOfASurgeComeAtOnceToo` is expected to fail, and shows the late refusals. The others show only on starved machines, and not on every run.

@@ -1,7 +1,7 @@
 # What each route and job holds at once
 
 Names: the suspected crashes; invariant 9
-State: fixed, but for the gaps at the end, which were read and not shown
+State: open for the gaps at the end, of which the first has a test. The rest is fixed
 
 A model went through the routes and background jobs for work that is bounded by its bytes as sent or stored, and not by what they become in memory. *Tried* means on a cluster with a builder of 512 MB and other nodes
 of 256 MB, one kind of work at a time. The rest was read.
@@ -61,6 +61,7 @@ A third model took the gaps that the second had left, with the same heaps, on an
 
 ## Gaps
 
-- A step that begins before its table's copies are known to be down, or beside copies that are slow, holds its room while it waits. Other tenants' heavy steps can wait behind it. That ends no node.
+- A step that begins before its table's copies are known to be down, or beside copies that are slow, holds its room while it waits. Other tenants' heavy steps can wait behind it. That ends no node. The memory is really held, so the lease can't be given back while it waits.
+  `BoundedUploadsTest.mergeHoldsNoWorkspaceWhileItWaitsForSlowCopies` shows it, and is expected to fail.
 - A dropped table keeps its pointer for good. These count toward a full node, which refuses new tables and lives, but toward no tenant's quota.
 - The cleaner's [listing of runs and data files](cleaner-lists-the-whole-store.md) and [the sum of several roles](several-roles-fill-the-heap.md) have been fixed since. So has [the sum on a serving node](full-serving-node-ends.md). Those files say what each leaves.

@@ -171,7 +171,7 @@ public record Installation(Path home) {
         }
     }
 
-    static void signal(String signal, ProcessHandle process) throws IOException, InterruptedException {
+    public static void signal(String signal, ProcessHandle process) throws IOException, InterruptedException {
         assertThat(new ProcessBuilder("kill", signal, Long.toString(process.pid()))
                         .start()
                         .waitFor())

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
@@ -17,7 +18,20 @@ record SharedCluster(Installation almanac, LocalCluster nodes) implements AutoCl
     /** It runs until the last test ends, so its classes come last: two cores are too few for two clusters. */
     static final int LAST = Integer.MAX_VALUE;
 
-    static final class Resolver implements ParameterResolver {
+    static final class Resolver implements ParameterResolver, AfterAllCallback {
+        /** Each class must leave it idle. */
+        @Override
+        public void afterAll(ExtensionContext context) throws InterruptedException {
+            SharedCluster shared = storeOf(context).get(SharedCluster.class, SharedCluster.class);
+            if (shared != null) {
+                IdleNodes.await(shared.nodes().config());
+            }
+        }
+
+        private static ExtensionContext.Store storeOf(ExtensionContext context) {
+            return context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL);
+        }
+
         @Override
         public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
             return parameter.getParameter().getType() == SharedCluster.class;
@@ -25,9 +39,7 @@ record SharedCluster(Installation almanac, LocalCluster nodes) implements AutoCl
 
         @Override
         public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
-            return context.getRoot()
-                    .getStore(ExtensionContext.Namespace.GLOBAL)
-                    .computeIfAbsent(SharedCluster.class, _ -> start());
+            return storeOf(context).computeIfAbsent(SharedCluster.class, _ -> start());
         }
     }
 

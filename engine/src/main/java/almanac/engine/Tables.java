@@ -44,6 +44,7 @@ import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -178,7 +179,8 @@ public final class Tables {
         if (edits.size() > Limits.EDITS_PER_BATCH) {
             throw ErrorCode.TOO_LARGE.because("A batch has at most " + Limits.EDITS_PER_BATCH + " edits.");
         }
-        return writes.submit(name, admitted(name, caller, edits, ifColumns), held, deadlineMillis)
+        rates.chargeEdits(name.tenant(), edits.size());
+        return writes.submit(name, writeOf(caller, edits, ifColumns), held, deadlineMillis)
                 .thenApply(decided -> {
                     Edited edited = new Edited(decided.version(), decided.committer());
                     usage.count(name.tenant(), name.table(), Use.EDITS, edits.size());
@@ -188,11 +190,20 @@ public final class Tables {
 
     /** Any thread. An edit has the same outcome here as alone in {@link #edit}. */
     public ManyEdits manyEdits() {
-        return new ManyEdits(node, writes, (name, caller, edits) -> admitted(name, caller, edits, null), usage);
+        Set<String> passedTenants = new HashSet<>();
+        ManyEdits.Admit admit = (name, caller, edits) -> {
+            if (passedTenants.contains(name.tenant())) {
+                rates.oweEdits(name.tenant(), edits.size());
+            } else {
+                rates.chargeEdits(name.tenant(), edits.size());
+                passedTenants.add(name.tenant());
+            }
+            return writeOf(caller, edits, null);
+        };
+        return new ManyEdits(node, writes, admit, usage);
     }
 
-    private Operation.EditRows admitted(TableName name, Caller caller, List<Edit> edits, @Nullable Long ifColumns) {
-        rates.chargeEdits(name.tenant(), edits.size());
+    private static Operation.EditRows writeOf(Caller caller, List<Edit> edits, @Nullable Long ifColumns) {
         Content content = new Content("edit", ifColumns == null ? edits : List.of(edits, ifColumns));
         return new Operation.EditRows(Request.of(caller, content), edits, ifColumns);
     }

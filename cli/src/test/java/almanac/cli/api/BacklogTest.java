@@ -3,6 +3,7 @@ package almanac.cli.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.Installation;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,18 +31,52 @@ class BacklogTest extends ApiContract {
     }
 
     @Test
-    void requestsThatWaitInAPipelineAreChargedWhileTheOneBeforeThemOutlivesTheConnection() throws IOException {
+    void requestsThatWaitInAPipelineAreChargedWhileTheOneBeforeThemOutlivesTheConnection() throws Exception {
         replace("", PRICES).ok();
-        try (Wire wire = Wire.request(http, "GET " + table + "/changes?after=1&wait_ms=30000")) {
-            wire.send(("GET /v1/whoami HTTP/1.1\r\n" + "a:\r\n".repeat(7000) + "\r\n").repeat(4));
-            while (usedBytes() < (1 << 20)) {
-                http.get(table).ok();
-            }
+        ProcessHandle builder = cluster.nodes.process("build-1").orElseThrow();
+        // A write waits a minute for the only builder.
+        Installation.signal("-STOP", builder);
+        try (Wire wire = Wire.request(http, "POST " + table + "/replace", "Content-Length: " + PRICES.length())) {
+            wire.send(PRICES).send(("GET /v1/whoami HTTP/1.1\r\n" + "a:\r\n".repeat(7000) + "\r\n").repeat(4));
+            Installation.await("the pipeline is charged", () -> usedBytes() >= (1 << 20));
+            assertThat(usedBytes("serve-1")).isGreaterThanOrEqualTo(1 << 20);
             wire.reset();
-            for (int look = 0; look < 10; look++) {
+
+            for (int look = 0; look < 2; look++) {
+                Thread.sleep(300);
                 assertThat(usedBytes("serve-1")).isGreaterThanOrEqualTo(1 << 20);
             }
+        } finally {
+            Installation.signal("-CONT", builder);
         }
+        Installation.await("the builder is back", () -> replace("", PRICES).status() == 200);
+    }
+
+    @Test
+    void longPollEndsOnEveryNodeWithItsClientWhileAnOlderOneGoesOn() throws Exception {
+        replace("", PRICES).ok();
+        String stayer = tenantName + "-stays";
+        admin.put("/v1/tenants/" + stayer, "").ok();
+        admin.post("/v1/tenants/" + stayer + "/tables/prices/replace", PRICES).ok();
+        String poll = "GET /v1/tenants/%s/tables/prices/changes?after=1&wait_ms=30000";
+        try (Wire _ = Wire.request(admin, poll.formatted(stayer))) {
+            Installation.await("the older poll waits", () -> nodesCharging(stayer) == 2);
+            try (Wire _ = Wire.request(admin, poll.formatted(tenantName))) {
+                Installation.await("the newer poll waits", () -> nodesCharging(tenantName) == 2);
+            }
+
+            Installation.await("the newer poll has ended", () -> nodesCharging(tenantName) == 0);
+            assertThat(nodesCharging(stayer)).isEqualTo(2);
+        }
+    }
+
+    private long nodesCharging(String payer) {
+        return admin.get("/v1/status")
+                .ok()
+                .required("nodes")
+                .valueStream()
+                .filter(node -> node.at("/budget/largest_shares").has(payer))
+                .count();
     }
 
     @Test

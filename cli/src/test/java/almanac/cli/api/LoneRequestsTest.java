@@ -4,11 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.nCopies;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import almanac.cli.Installation;
 import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
-import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
@@ -62,7 +64,6 @@ class LoneRequestsTest {
     }
 
     @Test
-    @KnownBug("many-edits-wait-for-their-own-body")
     void manyEditsThatFillHalfOfTheirCommitterAreNotToldToTryAgain(@TempDir Path folder) throws Exception {
         LocalCluster nodes = withSmallBudgets(folder);
         try {
@@ -79,11 +80,76 @@ class LoneRequestsTest {
             assertThat(admin.as(token(admin, "acme", "write"))
                             .post("/v1/edits", edits)
                             .ok()
-                            .at("/results/0")
-                            .toString())
-                    .doesNotContain("too_many_requests");
+                            .required("results"))
+                    .hasSize(1400)
+                    .allMatch(result -> result.has("version"));
         } finally {
             nodes.killAll();
+        }
+    }
+
+    @Test
+    void tenantThatHasNoRoomOrTurnIsRefusedOneCommandOrEditAtATime(@TempDir Path folder) throws Exception {
+        LocalCluster nodes = withSmallBudgets(folder);
+        try {
+            nodes.up();
+            Http admin = admin(nodes, "serve-1");
+            tableOfOneLargeRow(admin, "acme");
+
+            assertAll(
+                    () -> pipelineOutlastsAFullShare(nodes.config().node("serve-1"), readToken(admin, "acme")),
+                    () -> deadlineThatPassesInTheQueueIsEachEditsResult(nodes, admin));
+        } finally {
+            nodes.killAll();
+        }
+    }
+
+    private static void pipelineOutlastsAFullShare(NodeConfig server, String token) throws Exception {
+        Http reader = new Http(server.url(), token, Map.of());
+        Installation.await(
+                "the node knows the token",
+                () -> reader.get(TABLES + "t/rows/0").status() == 200);
+        List<Wire> waiting = new ArrayList<>();
+        try (Wire wire = new Wire(server.host(), server.respPort())) {
+            assertThat(wire.send("AUTH " + token + "\r\n").line()).isEqualTo("+OK");
+            // Long polls fill the share, until even a lookup finds no room.
+            while (reader.get(TABLES + "t/rows/0").status() != 429) {
+                assertThat(waiting).hasSizeLessThan(5000);
+                for (int more = 0; more < 50; more++) {
+                    waiting.add(Wire.request(reader, "GET " + TABLES + "t/changes?after=2&wait_ms=30000"));
+                }
+            }
+            String word = "x".repeat(40_000);
+
+            for (int round = 0; round < 20; round++) {
+                wire.send("PING\r\n*2\r\n$4\r\nECHO\r\n$40000\r\n" + word);
+                assertThat(wire.line()).isEqualTo("+PONG");
+                wire.send("\r\n");
+                assertThat(wire.line()).isEqualTo("$40000");
+                assertThat(wire.line()).isEqualTo(word);
+            }
+        } finally {
+            for (Wire wire : waiting) {
+                wire.close();
+            }
+        }
+    }
+
+    private static void deadlineThatPassesInTheQueueIsEachEditsResult(LocalCluster nodes, Http admin) throws Exception {
+        IntFunction<String> edits = count -> IntStream.range(0, count)
+                .mapToObj(key -> "{'tenant':'acme','table':'t','idempotency_key':'%d-%d','op':'delete','key':'%2$d'}"
+                        .formatted(count, key))
+                .collect(joining(",", "{'edits':[", "]}"));
+        Installation.signal("-STOP", nodes.process("commit-1").orElseThrow());
+        String many = edits.apply(5000).replace('\'', '"');
+        try (Wire first = Wire.request(admin, "POST /v1/edits", "Content-Length: " + many.length())) {
+            first.send(many);
+            // By then it fills the window.
+            Thread.sleep(1000);
+
+            Http.Reply late = admin.with("Almanac-Timeout-Ms", "3000").post("/v1/edits", edits.apply(1));
+
+            assertThat(late.ok().at("/results/0/status").asInt()).isEqualTo(503);
         }
     }
 

@@ -185,6 +185,17 @@ class ManyEditsTest extends ApiContract {
     }
 
     @Test
+    void requestOfAnySizePassesARateAndIsPaidForAfterwards() {
+        admin.patch(tenant, "{'edits_per_second':1}").ok();
+        String[] edits = IntStream.range(0, 1000)
+                .mapToObj(at -> edit("" + at, "'op':'put','key':'" + at + "','row':{}"))
+                .toArray(String[]::new);
+
+        assertThat(send(http, edits)).hasSize(1000).allMatch(result -> result.matches("\\d+"));
+        assertThat(send(http, edit("next", "'op':'delete','key':'a'"))).containsExactly("429 too_many_requests");
+    }
+
+    @Test
     void undeletionGoesByItsKeysLastEditInTheSameRequest() {
         http.patch(table, "{'rules':{'price':{'type':'number','min':5}}}").ok();
         String apple = "'op':'put','key':'a','row':{'name':'Apple','price':'1'},'undelete':true";

@@ -12,7 +12,6 @@ import almanac.client.Table;
 import almanac.client.Upload;
 import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
-import almanac.reference.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,7 +64,6 @@ class ReviewsTest extends ApiContract {
 
     /** At one a second, the first lookup leaves a debt that outlasts the test. */
     @Test
-    @KnownBug("rights4-4, rights4-2")
     void lookupsInAReviewAreHeldToTheTenantsRate() {
         admin.patch(tenant, "{'keys_per_second':1}").ok();
         String upload = pathOf(replace("review=true", NEXT).ok());
@@ -75,6 +73,17 @@ class ReviewsTest extends ApiContract {
         assertThat(http.post(upload + "/lookup", keys).status())
                 .as("the status of the second lookup")
                 .isEqualTo(429);
+    }
+
+    @Test
+    void lookupInAReviewHasTheLimitOfAnyLookupsRows() {
+        String upload = pathOf(replace("review=true", NEXT + "w," + "x".repeat(1_000_000) + ",1\n")
+                .ok());
+
+        http.post(upload + "/lookup", "{'keys':[" + String.join(",", nCopies(68, "'w'")) + "]}")
+                .fails(413, "too_large");
+        assertThat(http.post(upload + "/lookup", "{'keys':['w','w']}").ok().required("rows"))
+                .hasSize(2);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package almanac.cli.api;
 
+import almanac.cli.IdleNodes;
 import almanac.cli.cluster.Folders;
 import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.Layout;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.Map;
+import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
@@ -20,8 +22,21 @@ final class SharedCluster implements AutoCloseable {
 
     final LocalCluster nodes;
 
-    /** Starts the cluster for the first test that asks, and has JUnit close it after the last. */
-    static final class Resolver implements ParameterResolver {
+    /** Starts the cluster for the first test that asks, and has JUnit close it after the last. Each class must leave it idle. */
+    static final class Resolver implements ParameterResolver, AfterAllCallback {
+        @Override
+        public void afterAll(ExtensionContext context) throws InterruptedException {
+            SharedCluster shared = storeOf(context).get(SharedCluster.class, SharedCluster.class);
+            if (shared != null) {
+                IdleNodes.await(shared.running().config());
+            }
+        }
+
+        /** Where several processes share the tests, each class has a root context of its own. */
+        private static ExtensionContext.Store storeOf(ExtensionContext context) {
+            return context.getStore(ExtensionContext.StoreScope.LAUNCHER_SESSION, ExtensionContext.Namespace.GLOBAL);
+        }
+
         @Override
         public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
             return parameter.getParameter().getType() == SharedCluster.class;
@@ -29,8 +44,7 @@ final class SharedCluster implements AutoCloseable {
 
         @Override
         public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
-            // Where several processes share the tests, each class has a root context of its own.
-            return context.getStore(ExtensionContext.StoreScope.LAUNCHER_SESSION, ExtensionContext.Namespace.GLOBAL)
+            return storeOf(context)
                     .computeIfAbsent(SharedCluster.class, _ -> new SharedCluster(), SharedCluster.class)
                     .running();
         }

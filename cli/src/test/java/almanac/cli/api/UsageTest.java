@@ -79,6 +79,21 @@ class UsageTest extends ApiContract {
     }
 
     @Test
+    void keysOfLookupsInAReviewAndInTheHistoryAreCounted() {
+        replace("", PRICES).ok();
+        String upload = replace("review=true", PRICES + "d,Date,4\n")
+                .ok()
+                .required("upload")
+                .asString();
+
+        http.post(table + "/uploads/" + upload + "/lookup", "{'keys':['a','d','z']}")
+                .ok();
+        http.post(table + "/history/lookup", "{'version':1,'keys':['a','b']}").ok();
+
+        assertHas(usage(http, "by=table").required(0), "{'keys':5}");
+    }
+
+    @Test
     void refusalsForARateAreCounted() {
         replace("", PRICES).ok();
         admin.patch(tenant, "{'edits_per_second':1}").ok();

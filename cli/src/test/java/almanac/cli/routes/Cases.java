@@ -370,9 +370,30 @@ final class Cases {
                 "many keys of the largest rows, with edits",
                 SERVED_IF_IT_FITS,
                 (tenant, id) -> inReview(edited(tenant), id, WIDE_FILE).json(Map.of("keys", hits(100))));
+        add("lookUpInUpload", "the most keys, all of one largest row", REFUSED, (tenant, _) -> oneRowManyTimes(tenant));
         String others = "exportUpload describeUploadExport approveUpload";
         add(others, "a small file", SERVED, (tenant, id) -> inReview(tenant.narrow(), id, SMALL_FILE));
         add(others, "the largest rows, with edits", SERVED, (tenant, id) -> inReview(edited(tenant), id, WIDE_FILE));
+    }
+
+    static Request oneRowManyTimes(Tenant tenant) {
+        return inReview(tenant.unmade(), "lookUpInUpload", WIDE_ROW)
+                .json(Map.of("keys", list(Limits.KEYS_PER_LOOKUP, _ -> key(0))));
+    }
+
+    /** Each address stands for 129 ranges. */
+    static Request mostAddresses(Tenant tenant) {
+        Tenant ranges = tenant.unmade();
+        String file = "net,v\n" + lines(2000, at -> "2001:db8:%x::/48,1".formatted(at));
+        tenant.cluster().ok(ranges.request("replace").with("match", "cidr").text(file));
+        return inReview(ranges, "lookUpInUpload", file.replace(",1", ",2"))
+                .json(Map.of("keys", list(Limits.KEYS_PER_LOOKUP, "2001:db8:%x::1"::formatted)));
+    }
+
+    static Request rowsOfAnUpload(Tenant tenant) {
+        Tenant changed = tenant.loaded(WIDE_ROW);
+        changed.replace(WIDE_FILE);
+        return changed.request("listChanges").with("after", 1).with("rows", true);
     }
 
     private static Request inReview(Tenant tenant, String id, String csv) {
@@ -388,6 +409,8 @@ final class Cases {
     }
 
     private static void history() {
+        add("listChanges", "with the wide table", SERVED, (tenant, id) -> tenant.request(id));
+        add("listChanges", "the largest rows of an upload", SERVED, (tenant, _) -> rowsOfAnUpload(tenant));
         add(
                 "lookUpInHistory",
                 "one key",

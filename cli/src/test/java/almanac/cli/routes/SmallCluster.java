@@ -3,6 +3,7 @@ package almanac.cli.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.IdleNodes;
 import almanac.cli.Installation;
 import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
@@ -10,6 +11,7 @@ import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -80,6 +82,16 @@ final class SmallCluster {
         almanac.ok(
                 OPTIONS, "up --dir data --stores 1 --serving 1 --builders 1 --committers 1 --port " + FreePorts.find());
         nodes = LocalCluster.open(home.resolve("data"));
+    }
+
+    Socket connectOverResp() throws IOException {
+        NodeConfig node = nodes.config().node(SERVING);
+        return new Socket(node.host(), node.respPort());
+    }
+
+    /** Every node has taken back what the requests were charged. */
+    void awaitIdle() throws InterruptedException {
+        IdleNodes.await(nodes.config());
     }
 
     Request asAdmin(String operation) {

@@ -64,6 +64,13 @@ public final class Admission {
         return queueOf(ticket.work()).enter(ticket);
     }
 
+    /** The places that are taken or waited for, in these queues and the budget's. */
+    public int places() {
+        return budget.turns()
+                + parts.requests()
+                + queues.values().stream().mapToInt(FairQueue::requests).sum();
+    }
+
     /** For one event loop. */
     public LookupRounds newLookupRounds() {
         return new LookupRounds(this::refusedLookups);

@@ -15,12 +15,21 @@ public final class Bucket {
 
     /** Returns 0 if the tokens were taken, and otherwise the milliseconds until they can be. */
     public long take(long tokens, long perSecond, long nowMillis) {
+        return take(tokens, perSecond, nowMillis, /* hasPassed= */ false);
+    }
+
+    /** For more of a request that has passed. */
+    public void owe(long tokens, long perSecond, long nowMillis) {
+        take(tokens, perSecond, nowMillis, /* hasPassed= */ true);
+    }
+
+    private long take(long tokens, long perSecond, long nowMillis, boolean hasPassed) {
         while (true) {
             Level was = requireNonNull(level.get());
             long atMillis = Math.max(nowMillis, was.atMillis());
             double available =
                     Math.min((double) perSecond, was.tokens() + (atMillis - was.atMillis()) / 1000.0 * perSecond);
-            if (available < 1) {
+            if (available < 1 && !hasPassed) {
                 return (long) Math.ceil((1 - available) * 1000 / perSecond);
             }
             if (level.compareAndSet(was, new Level(available - tokens, atMillis))) {

@@ -4,6 +4,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Signal;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,12 +38,18 @@ public final class Budget {
     /** Even a lone request has small charges around it, for its connection, its head and its slot. They fit in this part. */
     private static final int SURROUNDING_PART = 64;
 
+    /** A sender that holds under this part leaves its own writes room by the rule of shares. */
+    private static final int SENDER_PART = 4;
+
     private final Scheduler scheduler;
     private final String node;
     private volatile long bytes;
     private final AtomicLong free;
     /** Only tenants that hold something. */
     private final Map<String, Long> held = new ConcurrentHashMap<>();
+
+    /** The part of that which waits for committers. */
+    private final Map<String, Long> sending = new ConcurrentHashMap<>();
 
     private final FairQueue heavyWork;
     private final FairQueue diskReads;
@@ -57,6 +64,11 @@ public final class Budget {
         this.heavyWork = new FairQueue(scheduler, (_, own, _) -> own < TURNS_PER_TENANT, PATIENCE_MILLIS, refusal());
         this.diskReads =
                 new FairQueue(scheduler, (_, own, _) -> own < DISK_TURNS_PER_TENANT, PATIENCE_MILLIS, refusal());
+    }
+
+    /** A payer's second share, for what its connections hold beside its requests. */
+    public static String connectionsOf(String payer) {
+        return payer + " (connections)";
     }
 
     public long bytes() {
@@ -77,6 +89,21 @@ public final class Budget {
         return bytes - free.get();
     }
 
+    /** The bytes of so many shares, the largest first. */
+    public Map<String, Long> largestShares(int most) {
+        Map<String, Long> largest = new LinkedHashMap<>();
+        held.entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(most)
+                .forEachOrdered(share -> largest.put(share.getKey(), share.getValue()));
+        return largest;
+    }
+
+    /** The work that has a turn, or waits for one. */
+    int turns() {
+        return heavyWork.requests() + diskReads.requests();
+    }
+
     /** What heavy work leaves free, for light work. */
     public long reservedBytes() {
         return bytes / RESERVED_PART;
@@ -89,7 +116,12 @@ public final class Budget {
 
     /** For a request that holds so many bytes under other charges. They are its own, so it must not wait for them. */
     public Charge openBeside(String tenant, long heldBytes) {
-        return new Charge(this, tenant, heldBytes);
+        return new Charge(this, tenant, heldBytes, /* isOfCommit= */ false);
+    }
+
+    /** The same at a committer, where it doesn't wait for a {@linkplain Charge#whileSending sender} on this node either. */
+    public Charge openForCommit(String tenant, long heldBytes) {
+        return new Charge(this, tenant, heldBytes, /* isOfCommit= */ true);
     }
 
     /** Throws 429 unless there is room now. */
@@ -127,11 +159,11 @@ public final class Budget {
 
     /** {@code own} is what the asking request holds already, under all its charges. */
     boolean tryTake(String tenant, long own, long amount, boolean light) {
-        long others = Math.max(0, held.getOrDefault(tenant, 0L) - own);
+        long others = Math.max(0, heldBy(tenant) - own);
         long leastLeft = light ? others / 2 : Math.max(others, bytes / RESERVED_PART);
         for (long was = free.get(); was - amount >= leastLeft; was = free.get()) {
             if (free.compareAndSet(was, was - amount)) {
-                note(tenant, amount);
+                note(held, tenant, amount);
                 return true;
             }
         }
@@ -143,7 +175,7 @@ public final class Budget {
         if (amount == 0) {
             return;
         }
-        note(tenant, amount);
+        note(held, tenant, amount);
         free.addAndGet(-amount);
         if (amount < 0 && wantsWaking.get() && wantsWaking.getAndSet(false)) {
             scheduler.start("room", freed::raise);
@@ -163,7 +195,7 @@ public final class Budget {
         return surrounded > mostForOne() ? tooLarge(surrounded) : refusal();
     }
 
-    private long mostForOne() {
+    long mostForOne() {
         return bytes - bytes / RESERVED_PART;
     }
 
@@ -194,7 +226,27 @@ public final class Budget {
         return added[0];
     }
 
-    private void note(String tenant, long amount) {
-        held.merge(tenant, amount, (was, more) -> was + more == 0 ? null : was + more);
+    long heldBy(String tenant) {
+        return held.getOrDefault(tenant, 0L);
+    }
+
+    long senderBytes(String tenant) {
+        return sending.getOrDefault(tenant, 0L);
+    }
+
+    <T> T whileSending(String tenant, long heldBytes, Supplier<T> work) {
+        if (heldBytes <= bytes / SENDER_PART) {
+            return work.get();
+        }
+        note(sending, tenant, heldBytes);
+        try {
+            return work.get();
+        } finally {
+            note(sending, tenant, -heldBytes);
+        }
+    }
+
+    private static void note(Map<String, Long> byTenant, String tenant, long amount) {
+        byTenant.merge(tenant, amount, (was, more) -> was + more == 0 ? null : was + more);
     }
 }

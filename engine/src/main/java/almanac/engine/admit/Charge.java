@@ -1,7 +1,9 @@
 package almanac.engine.admit;
 
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
+import almanac.engine.port.Scheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -17,9 +19,12 @@ public final class Charge implements AutoCloseable {
     private final Budget budget;
     private final String tenant;
     private final long besideBytes;
+    private final boolean isOfCommit;
     private final AtomicLong bytes = new AtomicLong();
+    private volatile @Nullable CompletableFuture<?> abandoned;
 
-    Charge(Budget budget, String tenant, long besideBytes) {
+    Charge(Budget budget, String tenant, long besideBytes, boolean isOfCommit) {
+        this.isOfCommit = isOfCommit;
         this.besideBytes = besideBytes;
         this.budget = budget;
         this.tenant = tenant;
@@ -53,7 +58,13 @@ public final class Charge implements AutoCloseable {
     private boolean tryAdd(long workBytes, long amount, long mostLightBytes) {
         long own = bytes();
         boolean light = own + amount <= mostLightBytes;
-        return budget.tryTake(tenant, own + besideBytes + workBytes, amount, light) && keep(amount);
+        long senderBytes = isOfCommit ? budget.senderBytes(tenant) : 0;
+        return budget.tryTake(tenant, own + besideBytes + workBytes + senderBytes, amount, light) && keep(amount);
+    }
+
+    /** For memory that is kept for as long as a client likes. It never grows as a lone request may, and leaves room for light work. */
+    public boolean tryAddLasting(long amount) {
+        return budget.tryTake(tenant, 0, amount, budget.heldBy(tenant) + amount <= Limits.LIGHT_BYTES) && keep(amount);
     }
 
     /** Throws 429 unless there is room now. */
@@ -76,6 +87,7 @@ public final class Charge implements AutoCloseable {
      * waiting for it to end.
      */
     public void awaitInTurn(long amount) {
+        requireWanted();
         if (bytes() > Limits.LIGHT_BYTES) {
             await(amount);
         } else if (bytes() + amount > Limits.LIGHT_BYTES || !tryAdd(amount)) {
@@ -83,6 +95,47 @@ public final class Charge implements AutoCloseable {
                 await(amount);
                 return true;
             });
+        }
+    }
+
+    /** For a read, before it begins: the future completes when its client has gone. */
+    public void abandonAt(CompletableFuture<?> hangUp) {
+        abandoned = hangUp;
+    }
+
+    public boolean isAbandoned() {
+        CompletableFuture<?> hangUp = abandoned;
+        return hangUp != null && hangUp.isDone();
+    }
+
+    /** Ends a read whose client has gone. It is called between the read's steps. */
+    public void requireWanted() {
+        if (isAbandoned()) {
+            throw ErrorCode.REQUEST_TIMEOUT.because("The client left before its reply. Send the request again.");
+        }
+    }
+
+    /** Runs that, on any thread, if the client goes. */
+    public void onAbandon(Runnable action) {
+        CompletableFuture<?> hangUp = abandoned;
+        if (hangUp != null) {
+            hangUp.thenRun(action);
+        }
+    }
+
+    /** Runs a step in its turn in one of a queue's lines, unless the client goes first. Tasks only. */
+    public <T> T inTurn(Scheduler scheduler, FairQueue queue, String line, Supplier<T> step) {
+        CompletableFuture<FairQueue.Place> turn = queue.enter(line, 1);
+        try {
+            if (!turn.isDone()) {
+                CompletableFuture<Boolean> woken = turn.thenApply(_ -> true);
+                onAbandon(() -> woken.complete(false));
+                scheduler.await(woken);
+            }
+            requireWanted();
+            return step.get();
+        } finally {
+            turn.thenAccept(FairQueue.Place::close);
         }
     }
 
@@ -105,6 +158,17 @@ public final class Charge implements AutoCloseable {
         } finally {
             force(held);
         }
+    }
+
+    /** Runs work that sends parts of what this holds to committers. One on this node doesn't wait for the rest. */
+    public <T> T whileSending(Supplier<T> work) {
+        return budget.whileSending(tenant, bytes(), work);
+    }
+
+    /** How much more its request could hold on an idle node. Throws 413 if that is under {@code leastBytes}. */
+    public long spareBytes(long leastBytes) {
+        budget.requireEverFits(bytes() + leastBytes);
+        return budget.mostForOne() - bytes();
     }
 
     /** Closes it, but what it holds now stays counted until the work has ended. */

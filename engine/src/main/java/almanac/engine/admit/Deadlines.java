@@ -22,6 +22,10 @@ public final class Deadlines {
         return ErrorCode.UNAVAILABLE.because("The request's timeout ran out before the node could begin it.");
     }
 
+    public static boolean isMissed(AlmanacException failure) {
+        return failure.problem().equals(missed().problem());
+    }
+
     public static void requireTime(long deadlineMillis, long nowMillis) {
         if (nowMillis >= deadlineMillis) {
             throw missed();

@@ -185,6 +185,11 @@ public final class FairQueue {
                 Deadlines.missed());
     }
 
+    /** The same, with so many in hand for each tenant. */
+    public static FairQueue ofEach(int atOnce) {
+        return new FairQueue((_, own, _) -> own < atOnce);
+    }
+
     /** Completes when the work may begin, on the thread that made room for it. */
     public CompletableFuture<Place> enter(String tenant, long weight) {
         return enter(tenant, weight, Deadlines.NONE);
@@ -227,6 +232,11 @@ public final class FairQueue {
         }
         tellTheDecided();
         return place.turn;
+    }
+
+    /** Those in hand, and those that wait. */
+    synchronized int requests() {
+        return requests;
     }
 
     synchronized boolean hasWaiting() {

@@ -14,7 +14,7 @@ public final class OpenAttempt {
 
     /** What to tell in place of a failure that came after the attempt. */
     public static AlmanacException before(AlmanacException later) {
-        boolean isLate = later.problem().equals(Deadlines.missed().problem());
+        boolean isLate = Deadlines.isMissed(later);
         if (later.code().status() >= 500 && !isLate) {
             return later;
         }

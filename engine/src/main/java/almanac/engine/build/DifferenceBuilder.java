@@ -68,7 +68,9 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
                     }
                 });
         Difference.Result result = workshop.inTurn(
-                bytes, () -> node.workspace().sorting(upload.table().tenant(), bytes, compare));
+                upload.table().tenant(),
+                bytes,
+                () -> node.workspace().sorting(upload.table().tenant(), bytes, compare));
 
         return (repeats.isEmpty() && result.run().bytes() > room)
                         || !workshop.quotaAllows(upload.table(), file, result.run())

@@ -68,7 +68,7 @@ public final class FileBuilder {
             FileRef file = sort(rows.files());
             return file.length() <= node.sizes().inlineBytes() ? file : objects.save(Address.Kind.BASE, file);
         });
-        FileRef saved = workshop.inTurn(rows.recordBytes(), build);
+        FileRef saved = workshop.inTurn(table.tenant(), rows.recordBytes(), build);
         return FileLayer.keyed(new FileSet(List.of(saved)), endsWithLineBreak);
     }
 

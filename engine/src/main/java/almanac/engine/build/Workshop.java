@@ -55,17 +55,17 @@ public record Workshop(
     }
 
     /** A sort of so many bytes of records. A small one takes no turn, since that may be held by one that waits for room. */
-    <T> T inTurn(long recordBytes, Supplier<T> sort) {
+    <T> T inTurn(String tenant, long recordBytes, Supplier<T> sort) {
         return recordBytes <= sizes.smallUploadBytes()
                 ? sort.get()
-                : (recordBytes <= sizes.keyedBytes() ? sorts : largeSorts).with(sort);
+                : (recordBytes <= sizes.keyedBytes() ? sorts : largeSorts).with(tenant, sort);
     }
 
     /** The same for a merge, which holds its rows outside the node's workspace too. */
     <T> T mergeInTurn(String tenant, long recordBytes, Supplier<T> merge) {
         return recordBytes <= sizes.smallUploadBytes()
                 ? smallMerges.with(tenant, recordBytes * 3 / 2, merge)
-                : inTurn(recordBytes, merge);
+                : inTurn(tenant, recordBytes, merge);
     }
 
     /** Whether the table's history, and its tenant's quota, have room for another file that is written anew. */

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class HeavyCalls {
     private static final long PING_MILLIS = 700;
 
+    /** A node that has ended fails all at once, and one that is only slow gets the time of so many. */
+    private static final int LATER_PINGS = 3;
+
     private HeavyCalls() {}
 
     /**
@@ -27,11 +30,13 @@ public final class HeavyCalls {
             if (e.code() != ErrorCode.UNAVAILABLE) {
                 throw e;
             }
-            if (answers(members, node)) {
-                return null;
+            for (int ping = 0; ping < LATER_PINGS; ping++) {
+                if (answers(members, node)) {
+                    return null;
+                }
             }
             throw ErrorCode.UNAVAILABLE.because(
-                    "Node " + node + " stopped while it had this large request in hand, so no"
+                    "Node " + node + " fell silent with this large request in hand. It is slow or has stopped, so no"
                             + " other was asked. Try again with the same Idempotency-Key, if any; if that recurs, split it.");
         }
     }

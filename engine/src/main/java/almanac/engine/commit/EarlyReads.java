@@ -229,7 +229,7 @@ final class EarlyReads {
             readAlone(writes.getFirst());
             return;
         }
-        try (Charge charge = budget.open(name.tenant())) {
+        try (Charge charge = budget.openForCommit(name.tenant(), 0)) {
             read(committed.get(), writes, Lane.PROMPT, charge);
         } catch (RuntimeException | Error _) {
             writes.forEach(waiting -> start(() -> readAlone(waiting)));
@@ -240,7 +240,7 @@ final class EarlyReads {
 
     private void readAlone(Waiting waiting) {
         Lane lane = waiting.lane();
-        try (Charge charge = budget.openBeside(name.tenant(), waiting.chargedBytes())) {
+        try (Charge charge = budget.openForCommit(name.tenant(), waiting.chargedBytes())) {
             ByteBuffer key = identityOf(waiting);
             CompletableFuture<Outcome> earlier = slow.get(key);
             if (earlier != null && waiting.isPrompt()) {

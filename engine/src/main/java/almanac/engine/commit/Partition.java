@@ -105,7 +105,7 @@ final class Partition {
         long writeBytes = write.bytes();
         long bytes = COPIES * writeBytes;
         Waiting waiting = new Waiting(write, node.nowMillis(), writeBytes, bytes + messageBytes);
-        Charge charge = shared.budget().openBeside(waiting.tenant(), messageBytes);
+        Charge charge = shared.budget().openForCommit(waiting.tenant(), messageBytes);
         CompletableFuture<Outcome> outcome = waiting.outcome().handle((decided, failure) -> {
             charge.close();
             if (failure != null) {

@@ -76,7 +76,7 @@ final class Loads {
                 return;
             }
             boolean done = copy.view() == null
-                    ? firstLoads.with(() -> attempt(copy, null))
+                    ? firstLoads.with(copy.name.tenant(), () -> attempt(copy, null))
                     : attempt(copy, begin(copy, queues.take(copy)));
             if (!done) {
                 scheduler.sleep(RETRY_MILLIS);

@@ -36,7 +36,28 @@ public final class Limits {
     /** More keys than this make a lookup heavy whatever their rows, since each may have to be read from the disk. */
     public static final int LIGHT_KEYS = 1024;
 
+    /** Of the rows that one lookup finds. */
+    public static final int LOOKUP_BYTES = 64 << 20;
+
+    /** Of the reply to a request's lookups. */
+    public static final int LOOKUP_REPLY_BYTES = 128 << 20;
+
     private Limits() {}
+
+    public static void checkLookup(long rowBytes, long replyBytes) {
+        if (rowBytes > LOOKUP_BYTES) {
+            throw ErrorCode.TOO_LARGE.because(
+                    "These rows hold more than " + (LOOKUP_BYTES >> 20) + " MiB. Look up fewer keys at a time.");
+        }
+        if (replyBytes > LOOKUP_REPLY_BYTES) {
+            throw replyTooLarge();
+        }
+    }
+
+    public static AlmanacException replyTooLarge() {
+        return ErrorCode.TOO_LARGE.because(
+                "The reply would hold more than " + (LOOKUP_REPLY_BYTES >> 20) + " MiB. Look up fewer keys at a time.");
+    }
 
     /** Throws if an upload, or as much of it as has been seen, is too large. */
     public static void checkUpload(long rows, long bytes) {

@@ -1,27 +1,27 @@
 package almanac.engine.follow;
 
+import almanac.engine.task.Rota;
 import almanac.engine.task.Tasks;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs what followers need of the engine a few tasks at a time, so that a thousand which start at once hold up no edit. Those who ask
- * take turns, so that one with thousands of errands holds up no other.
+ * Runs what followers need of the engine a few tasks at a time, so that a thousand which start at once hold up no edit. Tenants take
+ * turns, and so do each one's followers, and each follower's tables and lists. So thousands of errands hold up no others.
  */
 final class Errands {
+    /** A start that takes longer waits for something, such as the pointer service or a copy. It goes on, and gives up its place. */
+    private static final long START_MILLIS = 100;
+
     private record Errand(BooleanSupplier isNeeded, Runnable task) {}
 
     private final Feeds feeds;
-    private final SequencedMap<Object, Deque<Errand>> waiting = new LinkedHashMap<>();
+    private final Rota<Errand> waiting = new Rota<>();
     private int free;
 
     Errands(Feeds feeds, int atOnce) {
@@ -31,20 +31,32 @@ final class Errands {
 
     /** {@code then} runs on the followers' thread, with null if the task failed. */
     <T> void run(Topic asker, Supplier<T> task, Consumer<@Nullable T> then) {
-        add(asker, () -> true, task, then);
+        add(List.of(asker.charge.tenant(), asker, new Object()), () -> true, task, then);
     }
 
     /** Unless it has been started or closed by that follower's turn. */
     void start(Subscriber asker, Feed feed) {
-        Supplier<Feed> task = () -> {
-            feed.start();
-            return feed;
+        Supplier<Boolean> task = () -> {
+            CompletableFuture<Boolean> started = new CompletableFuture<>();
+            feeds.scheduler.start("start a feed", () -> {
+                feed.start();
+                started.complete(true);
+            });
+            return feeds.scheduler.awaitDone(started, START_MILLIS);
         };
-        add(asker, feed::claimStart, task, _ -> {});
+        add(placeOf(asker, feed), feed::claimStart, task, _ -> {});
     }
 
-    private <T> void add(Object asker, BooleanSupplier isNeeded, Supplier<T> task, Consumer<@Nullable T> then) {
-        waiting.computeIfAbsent(asker, _ -> new ArrayDeque<>(1)).add(new Errand(isNeeded, () -> {
+    void cancelStart(Subscriber asker, Feed feed) {
+        waiting.remove(placeOf(asker, feed));
+    }
+
+    private static List<Object> placeOf(Subscriber asker, Feed feed) {
+        return List.of(asker.payer(), asker, feed instanceof TenantFeed, feed);
+    }
+
+    private <T> void add(List<Object> place, BooleanSupplier isNeeded, Supplier<T> task, Consumer<@Nullable T> then) {
+        waiting.put(place, new Errand(isNeeded, () -> {
             List<T> result = new ArrayList<>(1);
             Tasks.attempt("read for a follower", () -> result.add(task.get()));
             feeds.post(() -> {
@@ -58,11 +70,7 @@ final class Errands {
 
     private void startNext() {
         while (free > 0 && !waiting.isEmpty()) {
-            Map.Entry<Object, Deque<Errand>> first = waiting.pollFirstEntry();
-            Errand errand = first.getValue().remove();
-            if (!first.getValue().isEmpty()) {
-                waiting.put(first.getKey(), first.getValue());
-            }
+            Errand errand = waiting.next();
             if (errand.isNeeded().getAsBoolean()) {
                 free--;
                 feeds.scheduler.start("read for a follower", errand.task());

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * A serving node's followers. All their state belongs to one thread, which is neither the engine's nor one that answers lookups. Changes
@@ -42,9 +42,9 @@ public final class Followers {
 
     Map<String, Long> lagging = new HashMap<>();
 
+    private final Errands starts;
     private final Errands smallErrands;
     private final Errands largeErrands;
-    private final Charge charge;
     private final Map<String, Topic> topics = new HashMap<>();
     private final Set<Subscriber> subscribers = new LinkedHashSet<>();
     private Set<Subscriber> due = new LinkedHashSet<>();
@@ -62,10 +62,10 @@ public final class Followers {
         this.node = node;
         this.tokens = tokens;
         this.budget = budget;
-        this.charge = budget.open("(followed tables)");
         this.feeds = new Feeds(node, copies, maxBytes, thread, new News());
         this.changes = new FrameCache<>(feeds.cacheBytes());
         this.parts = new FrameCache<>(feeds.cacheBytes());
+        this.starts = new Errands(feeds, SMALL_ERRANDS);
         this.smallErrands = new Errands(feeds, SMALL_ERRANDS);
         this.largeErrands = new Errands(feeds, LARGE_ERRANDS);
     }
@@ -87,26 +87,36 @@ public final class Followers {
         subscribers.remove(subscriber);
     }
 
-    /** Throws if it is a new one, and the node has no room for that. */
-    Topic topic(Subscriber asker, String name, Supplier<Topic> make) {
+    /** Throws if it is a new one, and the share of the asker, who pays for it, has no room. */
+    Topic topic(Subscriber asker, String name, Function<Charge, Topic> make) {
         Topic topic = topics.get(name);
         if (topic == null) {
-            charge.add(TOPIC_BYTES);
-            topic = make.get();
+            Charge charge = budget.open(asker.payer());
+            if (!charge.tryAddLasting(TOPIC_BYTES)) {
+                throw budget.refusal();
+            }
+            topic = make.apply(charge);
             topics.put(name, topic);
         }
         if (!topic.feed().isClaimed) {
-            smallErrands.start(asker, topic.feed());
+            starts.start(asker, topic.feed());
         }
         return topic;
+    }
+
+    /** What it has asked for would otherwise stay in line, charged to nobody. */
+    void left(Subscriber asker, Topic topic) {
+        starts.cancelStart(asker, topic.feed());
     }
 
     void remove(Topic topic) {
         Feed feed = topic.feed();
         if (topics.remove(feed.name, topic)) {
-            charge.giveBack(TOPIC_BYTES);
+            topic.charge.close();
             feed.isClosed = true;
-            node.scheduler().start("close a feed", () -> feeds.remove(feed));
+            if (feed.isClaimed) {
+                node.scheduler().start("close a feed", () -> feeds.remove(feed));
+            }
         }
     }
 

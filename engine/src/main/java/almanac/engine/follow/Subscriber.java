@@ -165,6 +165,10 @@ public final class Subscriber {
         followers.remove(this);
     }
 
+    String payer() {
+        return charge.tenant();
+    }
+
     void wake(Subscription subscription) {
         behind.add(subscription);
         if (due.add(subscription) && due.size() == 1) {
@@ -274,11 +278,11 @@ public final class Subscriber {
         if (tenant != null) {
             TableName.check("tenant", tenant);
             grant.require(tenant, Grant.Access.READ);
-            return followers.topic(this, name, () -> new TenantTopic(followers, tenant));
+            return followers.topic(this, name, paid -> new TenantTopic(followers, paid, tenant));
         }
         TableName table = TableName.parse(name);
         grant.require(table.tenant(), table.table(), Grant.Access.READ);
-        return followers.topic(this, name, () -> new TableTopic(followers, table));
+        return followers.topic(this, name, paid -> new TableTopic(followers, paid, table));
     }
 
     private void remove(String name) {

@@ -227,7 +227,7 @@ final class TableFeed extends Feed {
             return null;
         }
         return (to.bytes() <= node.sizes().sliceBytes() ? feeds.smallComparisons : feeds.largeComparisons)
-                .with(() -> rows.since(open(before)));
+                .with(table.tenant(), () -> rows.since(open(before)));
     }
 
     private List<byte[]> encode(long from, long to, List<RowChanges.Changed> rows) {

@@ -2,6 +2,7 @@ package almanac.engine.follow;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.admit.Charge;
 import almanac.engine.core.TableName;
 import almanac.engine.history.OpenTable;
 import java.util.ArrayList;
@@ -40,8 +41,8 @@ final class TableTopic extends Topic {
     private @Nullable Latest head;
     private boolean isAskingForWhole;
 
-    TableTopic(Followers followers, TableName table) {
-        super(followers);
+    TableTopic(Followers followers, Charge charge, TableName table) {
+        super(followers, charge);
         this.feed = new TableFeed(followers.feeds, table, this);
     }
 

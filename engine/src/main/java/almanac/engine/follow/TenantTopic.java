@@ -1,5 +1,6 @@
 package almanac.engine.follow;
 
+import almanac.engine.admit.Charge;
 import almanac.engine.tenant.Grant;
 import java.util.List;
 
@@ -10,8 +11,8 @@ final class TenantTopic extends Topic {
     private byte[] frame = {};
     private int lists;
 
-    TenantTopic(Followers followers, String tenant) {
-        super(followers);
+    TenantTopic(Followers followers, Charge charge, String tenant) {
+        super(followers, charge);
         this.feed = new TenantFeed(followers.feeds, tenant, this);
     }
 

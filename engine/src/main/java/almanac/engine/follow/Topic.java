@@ -1,5 +1,6 @@
 package almanac.engine.follow;
 
+import almanac.engine.admit.Charge;
 import almanac.engine.core.Problem;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,7 +11,11 @@ abstract class Topic {
     final Followers followers;
     final Set<Subscription> subscriptions = new LinkedHashSet<>(2);
 
-    Topic(Followers followers) {
+    /** Under the share of its first follower. */
+    final Charge charge;
+
+    Topic(Followers followers, Charge charge) {
+        this.charge = charge;
         this.followers = followers;
     }
 
@@ -20,6 +25,7 @@ abstract class Topic {
 
     void remove(Subscription subscription) {
         subscriptions.remove(subscription);
+        followers.left(subscription.subscriber, this);
         if (subscriptions.isEmpty()) {
             followers.remove(this);
         }

@@ -3,6 +3,7 @@ package almanac.engine.history;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.Charge;
+import almanac.engine.core.Limits;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
@@ -26,6 +27,45 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads some keys' rows from the store, at any version that the history has. */
 public final class KeyedRows {
+    /**
+     * @param candidates for each key of a lookup, its {@link #candidates}
+     * @param sorted each of those once
+     */
+    public record Asked(List<List<Key>> candidates, List<Key> sorted) {
+        /** Any thread. */
+        public static Asked of(Schema schema, KeyHash hash, List<String> texts) {
+            List<List<Key>> keys = texts.stream()
+                    .map(text -> KeyedRows.candidates(schema, hash, text))
+                    .toList();
+            return new Asked(
+                    keys,
+                    keys.stream().flatMap(List::stream).sorted().distinct().toList());
+        }
+    }
+
+    /** Adds up the rows of a lookup's rounds, and throws 413 once they are past a lookup's limits. */
+    public static final class Size {
+        private final boolean isBounded;
+        private long rowBytes;
+        private long replyBytes;
+
+        public Size(boolean isBounded) {
+            this.isBounded = isBounded;
+        }
+
+        private void add(long cellBytes, long otherBytes) {
+            rowBytes += cellBytes;
+            replyBytes += cellBytes + otherBytes;
+            requireRoomFor(0);
+        }
+
+        private void requireRoomFor(long moreBytes) {
+            if (isBounded) {
+                Limits.checkLookup(rowBytes + moreBytes, replyBytes);
+            }
+        }
+    }
+
     private final Node node;
     private final TableName name;
     private final Table table;
@@ -38,29 +78,44 @@ public final class KeyedRows {
         this.charge = charge;
     }
 
-    /** In the order of the keys, with null for one that finds no row. */
+    /** For a few keys. The rows are in their order, with null for one that finds no row. */
     public List<@Nullable Map<String, String>> of(List<String> texts) {
-        List<List<Key>> keys = texts.stream()
-                .map(text -> candidates(table.schema(), table.hash(), text))
-                .toList();
+        return of(node.compute(() -> Asked.of(table.schema(), table.hash(), texts)), new Size(/* isBounded= */ false));
+    }
+
+    /** The same for one round of a lookup. The rows stay on the charge. */
+    public List<@Nullable Map<String, String>> of(Asked asked, Size size) {
         Map<Key, byte[]> found = new HashMap<>();
+        long foundBytes = 0;
         Portions portions = new Portions(node.layers(), charge);
-        for (List<Key> left = keys.stream().flatMap(List::stream).distinct().toList(); !left.isEmpty(); ) {
+        for (List<Key> left = asked.sorted(); !left.isEmpty(); ) {
             var some = ofFirst(left, portions);
-            charge.force(some.rows().values().stream()
+            long bytes = some.rows().values().stream()
                     .mapToLong(cells -> cells.length)
-                    .sum());
+                    .sum();
+            foundBytes += bytes;
+            size.requireRoomFor(foundBytes);
+            portions.release();
+            charge.awaitInTurn(bytes);
             found.putAll(some.rows());
             left = left.subList(some.count(), left.size());
         }
         List<@Nullable Map<String, String>> rows = new ArrayList<>();
-        for (List<Key> candidates : keys) {
-            rows.add(candidates.stream()
-                    .filter(found::containsKey)
-                    .findFirst()
-                    .map(key -> new StoredRow(table.schema(), key.text(), requireNonNull(found.get(key))))
-                    .orElse(null));
+        long namesBytes = PageCost.namesBytes(table.schema());
+        long shownBytes = 0;
+        for (List<Key> candidates : asked.candidates()) {
+            Key best =
+                    candidates.stream().filter(found::containsKey).findFirst().orElse(null);
+            if (best == null) {
+                rows.add(null);
+            } else {
+                byte[] cells = requireNonNull(found.get(best));
+                rows.add(new StoredRow(table.schema(), best.text(), cells));
+                shownBytes += cells.length;
+                size.add(cells.length, namesBytes + best.bytes().length);
+            }
         }
+        charge.giveBack(Math.max(0, foundBytes - shownBytes));
         return rows;
     }
 
@@ -70,7 +125,7 @@ public final class KeyedRows {
     }
 
     /** The stored keys whose rows a key would find, the best first. */
-    public static List<Key> candidates(Schema schema, KeyHash hash, String text) {
+    private static List<Key> candidates(Schema schema, KeyHash hash, String text) {
         Stream<byte[]> stored = schema.match() == KeyKind.Match.CIDR
                 ? RangeLookup.candidates(text).stream()
                 : Stream.ofNullable(schema.storedKey(text));

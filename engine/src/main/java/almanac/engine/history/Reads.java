@@ -191,8 +191,9 @@ public final class Reads {
         node.catalog()
                 .awaitRecord(
                         Pointer.FAMILY.key(name.toString()),
-                        () -> node.pointer(name).get().version() > after,
-                        waitMillis);
+                        () -> charge.isAbandoned() || node.pointer(name).get().version() > after,
+                        waitMillis,
+                        charge::onAbandon);
         history.chargeBase(name, charge);
         Table current = node.table(name);
         return History.unlessExpired(node, name, () -> {

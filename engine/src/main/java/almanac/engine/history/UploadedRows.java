@@ -1,6 +1,7 @@
 package almanac.engine.history;
 
 import almanac.engine.admit.Charge;
+import almanac.engine.admit.FairQueue;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
@@ -14,10 +15,13 @@ import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the keys whose rows an upload, an undo or a restore changed, and remembers them for the pages that follow. Tasks only. */
@@ -26,6 +30,10 @@ final class UploadedRows {
     private static final int KEY_BYTES = 160;
 
     private static final int ENTRY_BYTES = 500;
+    private static final int LARGE_AT_ONCE = 2;
+
+    /** A comparison outlasts its last client by so long. Otherwise one whose timeout is shorter than that would never get its page. */
+    private static final long RETRY_MILLIS = 2000;
 
     private record Id(TableName name, long version) {}
 
@@ -35,6 +43,11 @@ final class UploadedRows {
     private final History history;
     private final LocalTables local;
     private final SequencedMap<Id, Found> remembered = new LinkedHashMap<>();
+    private final FairQueue ofUploads = FairQueue.ofEach(1);
+    private final FairQueue largeOfTenants = FairQueue.ofEach(LARGE_AT_ONCE);
+    /** How many requests compare each upload, or wait for that. */
+    private final Map<Id, Integer> askers = new HashMap<>();
+
     private long rememberedBytes;
 
     UploadedRows(Node node, History history, LocalTables local) {
@@ -64,7 +77,7 @@ final class UploadedRows {
             }
             Id id = new Id(name, commit.version());
             Found found = remembered.get(id);
-            return (found != null ? found.keys() : remember(id, compare(name, before, after, charge))).orElse(null);
+            return (found != null ? found.keys() : compareOnce(id, before, after, charge)).orElse(null);
         } catch (AlmanacException e) {
             if (e.code() != ErrorCode.VERSION_EXPIRED) {
                 throw e;
@@ -91,11 +104,37 @@ final class UploadedRows {
                 .sum();
     }
 
-    private Optional<Keys> compare(TableName name, Table before, Table after, Charge charge) {
+    /** Those who ask at once wait for the first, and find what it has remembered. */
+    private Optional<Keys> compareOnce(Id id, Table before, Table after, Charge charge) {
+        Supplier<Optional<Keys>> compare = () -> remember(id, compare(id, before, after, charge));
+        askers.merge(id, 1, Integer::sum);
+        try {
+            return charge.inTurn(node.scheduler(), ofUploads, id.toString(), () -> {
+                Found found = remembered.get(id);
+                if (found != null) {
+                    return found.keys();
+                }
+                return before.bytes() + after.bytes() <= node.sizes().sliceBytes()
+                        ? compare.get()
+                        : charge.inTurn(node.scheduler(), largeOfTenants, charge.tenant(), compare);
+            });
+        } finally {
+            askers.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1);
+        }
+    }
+
+    private Optional<Keys> compare(Id id, Table before, Table after, Charge charge) {
+        TableName name = id.name();
+        long[] wantedAtMillis = {node.nowMillis()};
         long sliceBytes = Math.min(before.bytes() + after.bytes(), node.sizes().sliceBytes());
         charge.awaitInTurn(2 * sliceBytes);
         long[] charged = {2 * sliceBytes};
         RowChanges.Room room = (rows, bytes) -> {
+            if (!charge.isAbandoned() || askers.getOrDefault(id, 0) > 1) {
+                wantedAtMillis[0] = node.nowMillis();
+            } else if (node.nowMillis() - wantedAtMillis[0] > RETRY_MILLIS) {
+                charge.requireWanted();
+            }
             long more = 2 * (sliceBytes + bytes) + (long) KEY_BYTES * rows - charged[0];
             charge.await(Math.max(0, more));
             charged[0] += Math.max(0, more);

@@ -3,7 +3,7 @@ package almanac.engine.lookup;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
 import almanac.engine.core.AlmanacException;
-import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * one at a time, so that a small request can't ask for much work, not even work that ends in a refusal. Tasks only.
  */
 public final class Allowance {
-    public static final int MAX_REPLY_BYTES = 128 << 20;
-
     private static final int ROOMY_AT_ONCE = 32;
 
     final Charge charge;
@@ -41,12 +39,6 @@ public final class Allowance {
         this.charge = charge;
         this.heavy = new Line(new Permits(scheduler, 1));
         this.roomy = new Line(new Permits(scheduler, ROOMY_AT_ONCE));
-    }
-
-    /** Any thread. */
-    public static RuntimeException replyTooLarge() {
-        return ErrorCode.TOO_LARGE.because(
-                "The reply would hold more than " + (MAX_REPLY_BYTES >> 20) + " MiB. Look up fewer keys at a time.");
     }
 
     /**
@@ -71,9 +63,7 @@ public final class Allowance {
 
     <T> T alone(Supplier<T> heavyLookup) {
         return heavy.with(() -> {
-            if (measuredBytes > MAX_REPLY_BYTES) {
-                throw replyTooLarge();
-            }
+            Limits.checkLookup(0, measuredBytes);
             return heavyLookup.get();
         });
     }
@@ -86,13 +76,7 @@ public final class Allowance {
     /** Notes the size of a heavy lookup's rows, and throws 413 if they are past a limit. */
     void measured(long bytes) {
         measuredBytes += bytes;
-        if (bytes > SlicedLookup.MAX_BYTES) {
-            throw ErrorCode.TOO_LARGE.because("These rows hold more than " + (SlicedLookup.MAX_BYTES >> 20)
-                    + " MiB. Look up fewer keys at a time.");
-        }
-        if (measuredBytes > MAX_REPLY_BYTES) {
-            throw replyTooLarge();
-        }
+        Limits.checkLookup(bytes, measuredBytes);
     }
 
     /** Lookups that take turns. */

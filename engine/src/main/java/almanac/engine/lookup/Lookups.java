@@ -161,6 +161,14 @@ public final class Lookups {
         });
     }
 
+    /** Holds a lookup that no copy answers to its tenant's rate, and counts its keys. Tasks only, on a node with the whole map. */
+    public <T> T charged(TableName table, int keys, Supplier<T> lookup) {
+        charges.charge(table, keys);
+        T found = lookup.get();
+        charges.count(table, node.hasTable(table), keys);
+        return found;
+    }
+
     private CompletableFuture<Answer> awaitVersion(Lookup lookup, Supplier<Allowance> allowance) {
         long arrivalMillis = node.nowMillis();
         CompletableFuture<Boolean> early = copies == null || lookup.waitMillis() < AwaitedVersions.MILLIS

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * the rows while holding none of them, so that they can be charged, and then to copy them. Tasks only.
  */
 final class SlicedLookup {
-    static final int MAX_BYTES = 64 << 20;
+    static final int MAX_BYTES = Limits.LOOKUP_BYTES;
 
     /** Reads one version, and waits for the threads or the nodes that do. */
     interface Finder {

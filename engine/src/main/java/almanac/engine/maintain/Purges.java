@@ -106,7 +106,7 @@ public final class Purges {
             } else if (outcome == null) {
                 outcome = log.inSlot(
                         name,
-                        () -> turnsFor(name).with(() -> {
+                        () -> turnsFor(name).with(name.tenant(), () -> {
                             pause.begin();
                             return attempt(name, request);
                         }));

@@ -1,6 +1,7 @@
 package almanac.engine.protocol;
 
 import almanac.engine.admit.Budget;
+import almanac.engine.admit.Charge;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class ManyEdits {
     /** So much is under way at a time, which even the smallest committer has room for. */
     private static final long ROUND_BYTES = 2 << 20;
+
+    /** A round is held as it is sent, and about three times by its committer. */
+    private static final int ROUND_COPIES = 4;
 
     /** How one edit ended. */
     public sealed interface Result {
@@ -126,6 +130,8 @@ public final class ManyEdits {
     private final List<Supplier<Result>> results = new ArrayList<>();
 
     private long bytes;
+    private long largestBytes;
+    private long roundBytes = ROUND_BYTES;
 
     public ManyEdits(Node node, Writes writes, Admit admit, UsageCounter usage) {
         this.usage = usage;
@@ -151,7 +157,9 @@ public final class ManyEdits {
         if (own.turnedAway == null) {
             try {
                 own.edits.add(admit.edits(table, caller, List.of(edit)));
-                bytes += Write.bytesOf(own.edits.getLast());
+                long editBytes = Write.bytesOf(own.edits.getLast());
+                bytes += editBytes;
+                largestBytes = Math.max(largestBytes, editBytes);
             } catch (AlmanacException e) {
                 own.turnedAway = new Result.Failed(e);
             }
@@ -166,6 +174,13 @@ public final class ManyEdits {
     /** About the memory that the edits hold. */
     public long bytes() {
         return bytes;
+    }
+
+    /** As {@link #save}, in rounds that fit this node beside their request's charge. Throws 413 before the first if none would. */
+    public List<Result> saveBeside(Charge held, long clientDeadline) {
+        long spareBytes = held.spareBytes(ROUND_COPIES * Math.min(largestBytes, ROUND_BYTES));
+        roundBytes = Math.clamp(spareBytes / ROUND_COPIES, 1, ROUND_BYTES);
+        return held.whileSending(() -> save(clientDeadline));
     }
 
     /** Returns the results in the order of adding. */
@@ -195,7 +210,7 @@ public final class ManyEdits {
         List<TableEdits> tables = new ArrayList<>();
         List<Write> round = new ArrayList<>();
         long revision = writes.revision();
-        for (long room = ROUND_BYTES;
+        for (long room = roundBytes;
                 room > 0 && !waiting.isEmpty();
                 room -= round.getLast().bytes()) {
             TableEdits table = waiting.remove();

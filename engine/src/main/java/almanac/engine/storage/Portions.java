@@ -37,6 +37,7 @@ public final class Portions {
     public <T> Portion<T> next(int keys, BiFunction<LayerReader, Integer, T> read) {
         for (int count = Math.min(keys, nextCount); ; ) {
             release();
+            charge.requireWanted();
             Meter meter = new Meter(count <= 1);
             try {
                 T rows = read.apply(layers.metered(meter::admit), count);

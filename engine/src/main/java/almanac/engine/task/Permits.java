@@ -1,15 +1,14 @@
 package almanac.engine.task;
 
 import almanac.engine.port.Scheduler;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Limits how many tasks do something at once. They take turns in the order in which they came. */
+/** Limits how many tasks do something at once. Owners take turns, and each one's tasks go in the order in which they came. */
 public final class Permits {
     private final Scheduler scheduler;
-    private final Deque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
+    private final Rota<CompletableFuture<Boolean>> waiting = new Rota<>();
     private int free;
 
     public Permits(Scheduler scheduler, int count) {
@@ -17,23 +16,27 @@ public final class Permits {
         this.free = count;
     }
 
+    /** Where all the work has one owner. */
     public <T> T with(Supplier<T> work) {
+        return with("", work);
+    }
+
+    public <T> T with(String owner, Supplier<T> work) {
         scheduler.requireCurrent();
         if (free > 0) {
             free--;
         } else {
             CompletableFuture<Boolean> turn = new CompletableFuture<>();
-            waiting.add(turn);
+            waiting.put(List.of(owner, turn), turn);
             scheduler.await(turn);
         }
         try {
             return work.get();
         } finally {
-            CompletableFuture<Boolean> next = waiting.poll();
-            if (next == null) {
+            if (waiting.isEmpty()) {
                 free++;
             } else {
-                next.complete(true);
+                waiting.next().complete(true);
             }
         }
     }

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Wakes the tasks that wait for some state to change. */
@@ -28,6 +29,11 @@ public final class Signal {
 
     /** Waits until the condition holds or the time is up, and returns whether it holds. */
     public boolean awaitUntil(Scheduler scheduler, BooleanSupplier condition, long millis) {
+        return awaitUntil(scheduler, condition, millis, _ -> {});
+    }
+
+    /** The same for a condition that may also come true unannounced. {@code waker} is given what wakes this waiter alone, on any thread. */
+    public boolean awaitUntil(Scheduler scheduler, BooleanSupplier condition, long millis, Consumer<Runnable> waker) {
         scheduler.requireCurrent();
         long deadline = scheduler.monotonicMillis() + millis;
         while (!condition.getAsBoolean()) {
@@ -40,6 +46,7 @@ public final class Signal {
                 waiting = new LinkedHashSet<>();
             }
             waiting.add(waiter);
+            waker.accept(() -> waiter.woken().complete(true));
             scheduler.awaitDone(waiter.woken(), left);
             if (waiting != null) {
                 waiting.remove(waiter);

@@ -36,6 +36,14 @@ public final class Rates {
         charge(tenant, Limit.EDITS_PER_SECOND, limits.of(tenant, Limit.EDITS_PER_SECOND), edits);
     }
 
+    /** For more edits of a request whose first has passed. */
+    public void oweEdits(String tenant, int edits) {
+        Buckets own = bucketsOf(tenant);
+        if (own != null) {
+            own.edits().owe(edits, limits.of(tenant, Limit.EDITS_PER_SECOND), node.nowMillis());
+        }
+    }
+
     public void chargeKeys(String tenant, int keys) {
         charge(tenant, Limit.KEYS_PER_SECOND, limits.of(tenant, Limit.KEYS_PER_SECOND), keys);
     }

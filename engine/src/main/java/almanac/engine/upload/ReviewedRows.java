@@ -1,6 +1,7 @@
 package almanac.engine.upload;
 
 import almanac.engine.admit.Charge;
+import almanac.engine.admit.FairQueue;
 import almanac.engine.catalog.Claims;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
@@ -20,7 +21,7 @@ import almanac.engine.storage.Label;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
-import almanac.format.cells.Key;
+import almanac.format.cells.KeyKind;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
@@ -36,6 +37,9 @@ record ReviewedRows(Node node, Upload upload, ReviewedFile file, Charge charge) 
     /** The keys of one round, unless their rows turn out too wide. */
     private static final int KEYS_AT_ONCE = 1024;
 
+    /** Those of a table of ranges, where an address stands for up to 129 stored keys. */
+    private static final int ADDRESSES_AT_ONCE = 32;
+
     /** Before a first round whose report nobody reads. */
     static Rebased nothing(Node node, Upload upload) {
         return Rebased.nothing(upload.terms(node.clock().read()), /* reportMayStop= */ true);
@@ -45,27 +49,16 @@ record ReviewedRows(Node node, Upload upload, ReviewedFile file, Charge charge) 
         return file.table().version();
     }
 
-    /** Only these keys' edits are met, so it costs the same however many the table has. */
-    List<@Nullable Map<String, String>> of(List<String> texts) {
+    /** Only these keys' edits are met, so it costs the same however many the table has. Each round takes a turn in its tenant's line. */
+    List<@Nullable Map<String, String>> of(List<String> texts, FairQueue rounds) {
         List<@Nullable Map<String, String>> rows = new ArrayList<>();
-        int atOnce = KEYS_AT_ONCE;
+        KeyedRows.Size size = new KeyedRows.Size(/* isBounded= */ true);
+        int atOnce = file.replacement().schema().match() == KeyKind.Match.CIDR ? ADDRESSES_AT_ONCE : KEYS_AT_ONCE;
         charge.awaitInTurn(node.sizes().sliceBytes());
         while (rows.size() < texts.size()) {
             List<String> some = texts.subList(rows.size(), Math.min(texts.size(), rows.size() + atOnce));
-            List<Key> keys = node.compute(() -> some.stream()
-                    .flatMap(text ->
-                            KeyedRows.candidates(
-                                    file.replacement().schema(), file.table().hash(), text)
-                                    .stream())
-                    .sorted()
-                    .distinct()
-                    .toList());
             try {
-                long mostBytes =
-                        some.size() == 1 ? Long.MAX_VALUE : node.sizes().sliceBytes();
-                Rebased met =
-                        Rebaser.ofKeys(node, upload.table(), file.meeting(nothing(node, upload)), keys, mostBytes);
-                rows.addAll(new KeyedRows(node, upload.table(), over(file.table(), met), charge).of(some));
+                rows.addAll(charge.inTurn(node.scheduler(), rounds, charge.tenant(), () -> round(some, size)));
             } catch (TooWideException e) {
                 if (some.size() == 1) {
                     throw ErrorCode.TOO_LARGE.because(
@@ -75,6 +68,15 @@ record ReviewedRows(Node node, Upload upload, ReviewedFile file, Charge charge) 
             }
         }
         return rows;
+    }
+
+    private List<@Nullable Map<String, String>> round(List<String> texts, KeyedRows.Size size) {
+        KeyedRows.Asked asked = node.compute(() ->
+                KeyedRows.Asked.of(file.replacement().schema(), file.table().hash(), texts));
+        long mostBytes = texts.size() == 1 ? Long.MAX_VALUE : node.sizes().sliceBytes();
+        Rebased met =
+                Rebaser.ofKeys(node, upload.table(), file.meeting(nothing(node, upload)), asked.sorted(), mostBytes);
+        return new KeyedRows(node, upload.table(), over(file.table(), met), charge).of(asked, size);
     }
 
     /** All the edits are met, under a pin of the table that also owns what that writes. */

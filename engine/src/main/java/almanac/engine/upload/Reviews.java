@@ -3,6 +3,7 @@ package almanac.engine.upload;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.Charge;
+import almanac.engine.admit.FairQueue;
 import almanac.engine.build.Staging;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
@@ -60,6 +61,9 @@ public final class Reviews {
     private final ReviewedFiles files;
     private final Map<Long, CompletableFuture<ReviewedFile>> rebuilding = new HashMap<>();
 
+    /** Much of a round is done in its task, which holds up all others. So a tenant has one at a time. */
+    private final FairQueue lookupRounds = FairQueue.ofEach(1);
+
     Reviews(Node node, UploadLog log, KeyedWrites keyed, RowParser parser, Resumer resumer) {
         this.node = node;
         this.log = log;
@@ -104,7 +108,7 @@ public final class Reviews {
 
     /** Any key that a lookup takes. */
     public Rows lookup(TableName table, String credential, long id, List<String> keys, Charge charge) {
-        return reading(table, credential, id, charge, rows -> new Rows(rows.version(), rows.of(keys)));
+        return reading(table, credential, id, charge, rows -> new Rows(rows.version(), rows.of(keys, lookupRounds)));
     }
 
     /** As {@link Reads#export}, with the version that the rows are set against. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -64,12 +65,7 @@ class LookupRoundsTest {
 
     @Test
     void surgeOfLargeLookupsIsRefusedOnArrivalAndOnlyForThoseWhoCauseIt() {
-        weightMicros = 30;
-        sendQuietLookups();
-        // Each takes about a millisecond.
-        for (long micros = 0; micros < SECONDS * 1_000_000L; micros += 500) {
-            unread.add(new Request(micros, "flood", 1 << 20, () -> {}));
-        }
+        sendLargeLookups();
         runUntil(8);
         List.of(quietMillis, floodMillis, refusalMillis).forEach(List::clear);
         runUntil(SECONDS);
@@ -79,6 +75,16 @@ class LookupRoundsTest {
         assertThat(percentile(refusalMillis, 99)).isLessThan(50);
         assertThat(quietMillis).hasSizeGreaterThan(199 * (SECONDS - 8));
         assertThat(percentile(quietMillis, 99)).isLessThan(20);
+    }
+
+    @Test
+    @KnownBug("waits-under-overload")
+    void firstRefusalsOfASurgeComeAtOnceToo() {
+        sendLargeLookups();
+
+        runUntil(8);
+
+        assertThat(Collections.max(refusalMillis)).isLessThan(500);
     }
 
     @Test
@@ -111,6 +117,15 @@ class LookupRoundsTest {
         assertThat(missed.exceptionNow())
                 .isInstanceOfSatisfying(
                         AlmanacException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
+    /** Each takes about a millisecond, so they are twice what the loop can answer. */
+    private void sendLargeLookups() {
+        weightMicros = 30;
+        sendQuietLookups();
+        for (long micros = 0; micros < SECONDS * 1_000_000L; micros += 500) {
+            unread.add(new Request(micros, "flood", 1 << 20, () -> {}));
+        }
     }
 
     private void sendQuietLookups() {

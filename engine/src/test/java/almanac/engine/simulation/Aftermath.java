@@ -99,6 +99,21 @@ final class Aftermath {
         becomesEmpty(5000, "copies that are behind or stale", this::laggingCopies);
     }
 
+    /** Once the followers have left too. */
+    void checkIdle() {
+        becomesEmpty(STRAGGLERS_MILLIS, "charges or places", this::heldOnNodes);
+    }
+
+    private List<String> heldOnNodes() {
+        return cluster.machines.stream()
+                .filter(machine -> machine.life.isAlive())
+                .filter(machine -> machine.engine.budget().usedBytes() != 0
+                        || machine.engine.admission().places() != 0)
+                .map(machine -> machine.id + " " + machine.engine.budget().largestShares(8) + ", "
+                        + machine.engine.admission().places() + " places")
+                .toList();
+    }
+
     private void becomesEmpty(long millis, String what, Supplier<List<String>> left) {
         for (long deadline = cluster.world.nowMillis() + millis; !left.get().isEmpty(); cluster.outside.sleep(200)) {
             if (cluster.world.nowMillis() > deadline) {

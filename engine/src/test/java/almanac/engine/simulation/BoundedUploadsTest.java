@@ -23,8 +23,10 @@ import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Part;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.storage.ObjectNames;
+import almanac.engine.task.Permits;
 import almanac.format.cells.Keys;
 import almanac.format.keyed.Run;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -290,6 +292,48 @@ class BoundedUploadsTest {
             release(scene.front, all);
             files.release();
             assertThat(scene.outside.await(merge)).isEqualTo(2);
+        });
+    }
+
+    @Test
+    @KnownBug("what-each-job-holds")
+    void mergeHoldsNoWorkspaceWhileItWaitsForSlowCopies() {
+        Scene.nightly(scene -> {
+            scene.replace("", Scene.file(1000, "1"));
+            scene.outside.sleep(1000);
+            scene.network.holdRequests(message -> message.from().equals(scene.front.id)
+                    && message.to().startsWith("serve")
+                    && !message.what().startsWith("Ping"));
+
+            CompletableFuture<Long> merge = scene.start(scene.upload(TABLE, "mode=merge", "id,a", "k1,2"));
+            scene.outside.sleep(300);
+
+            assertThat(merge).isNotDone();
+            assertThat(fillWorkspace(scene.front))
+                    .as("the room for other tenants")
+                    .allMatch(lease -> lease.granted().isDone());
+        });
+    }
+
+    @Test
+    void tenantsTakeTurnsAtSorting() {
+        Scene.large(scene -> {
+            Permits sorts = scene.front.engine.builder().log().workshop().sorts();
+            List<String> order = new ArrayList<>();
+            List<CompletableFuture<Boolean>> all = Stream.concat(
+                            Collections.nCopies(50, "loud").stream(), Stream.of("quiet"))
+                    .map(tenant -> scene.front.serve(engine -> {
+                        engine.node().scheduler().sleep(tenant.equals("quiet") ? 10 : 0);
+                        return sorts.with(tenant, () -> {
+                            engine.node().scheduler().sleep(100);
+                            return order.add(tenant);
+                        });
+                    }))
+                    .toList();
+
+            all.forEach(scene.outside::await);
+
+            assertThat(order.indexOf("quiet")).isLessThan(20);
         });
     }
 

@@ -2,6 +2,7 @@ package almanac.engine.simulation;
 
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
+import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.LastRead;
@@ -14,7 +15,6 @@ import almanac.engine.protocol.Edit;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.TokenOrder;
 import almanac.engine.tenant.Tokens;
-import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -65,7 +65,6 @@ class FollowersTest {
     }
 
     @Test
-    @KnownBug("waits-under-overload")
     void tableGoesAheadOfItsOwnFollowersThousandsOfUnknownTenants() {
         Scene.small(scene -> {
             scene.replace("", file(10, "old"));
@@ -85,7 +84,6 @@ class FollowersTest {
     }
 
     @Test
-    @KnownBug("rights4-3")
     void oneTenantsFollowsTakeAtMostTwoThirdsOfANodesBudget() {
         Scene.small(scene -> {
             Tokens.Issued token = RevocationsTest.issue(scene);
@@ -104,6 +102,26 @@ class FollowersTest {
             assertThat(mostBytes)
                     .as("the bytes that it holds")
                     .isLessThanOrEqualTo(node.engine.budget().bytes() * 2 / 3);
+        });
+    }
+
+    @Test
+    void namesThatWaitForThePointerServiceHoldUpNoOtherFollower() {
+        Scene.small(scene -> {
+            scene.replace("", file(10, "old"));
+            scene.outside.sleep(500);
+            Machine node = scene.cluster.machine("serve-1");
+            scene.network.holdRequests(starting("barrier"));
+            Listener waiting = new Listener(scene.auditor, scene.cluster.world);
+            waiting.connect(node, admin(node));
+            IntStream.range(0, 100).forEach(name -> waiting.follow("other/none-" + name));
+            scene.outside.sleep(10);
+            Listener modest = new Listener(scene.auditor, scene.cluster.world);
+            modest.connect(node, admin(node));
+
+            modest.follow(NAME);
+
+            scene.cluster.within(500, "it has the table", () -> modest.rowsSent == 10);
         });
     }
 

@@ -280,6 +280,21 @@ class HeavyWorkTest {
     }
 
     @Test
+    void heavyWriteIsSavedThoughItsCommitterMissesTwoPings() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            Network.Hold packs = scene.network.holdRequests(starting("put "));
+            CompletableFuture<Long> heavy = scene.start(scene.edit(TABLE, Edit.Op.PUT, "wide", "a=" + MEGABYTE));
+            scene.outside.sleep(100);
+
+            scene.committer().life.pause(2000);
+            packs.release();
+
+            assertThat(scene.outside.await(heavy)).isEqualTo(2);
+        });
+    }
+
+    @Test
     void forwardedLookupEndsInTwoSecondsWhicheverCopyIsFrozen() {
         Scene.small(scene -> {
             makeTables(scene);

@@ -66,15 +66,18 @@ class ManyEditsTest {
         Scene.small(scene -> {
             FairnessTest.makeTables(scene);
             FairnessTest.limit(scene, Limit.EDITS_PER_SECOND, 2);
-            List<Ask> asks = new ArrayList<>(puts(scene, 4, "v"));
+            assertThat(send(scene, puts(scene, 4, "first")))
+                    .as("a request of any size")
+                    .containsOnly("2");
+            List<Ask> asks = new ArrayList<>(puts(scene, 2, "v"));
             asks.add(scene.edit(OTHER, Edit.Op.PUT, "k0", "a=2"));
 
-            assertThat(send(scene, asks)).containsExactly("2", "2", "too_many_requests", "unavailable", "2");
+            assertThat(send(scene, asks)).containsExactly("too_many_requests", "unavailable", "2");
 
+            assertThat(scene.rows()).containsExactly("k0,first3");
+            scene.outside.sleep(2000);
+            assertThat(send(scene, asks)).containsExactly("3", "3", "2");
             assertThat(scene.rows()).containsExactly("k0,v1");
-            scene.outside.sleep(1000);
-            assertThat(send(scene, asks.subList(2, 4))).containsExactly("3", "3");
-            assertThat(scene.rows()).containsExactly("k0,v3");
         });
     }
 

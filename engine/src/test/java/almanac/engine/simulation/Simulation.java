@@ -179,7 +179,9 @@ final class Simulation {
         cluster.within(60_000, "every write gets its answer", () -> clientsAtWork == 0);
         onceCalm.run();
         followers.forEach(Following::finish);
-        new Aftermath(cluster, work.auditor).check();
+        Aftermath aftermath = new Aftermath(cluster, work.auditor);
+        aftermath.check();
+        aftermath.checkIdle();
         work.lastChecks.forEach(Runnable::run);
         work.client.tally.merge("differences", work.auditor.differences, Integer::sum);
         work.auditor.met.forEach((what, count) -> work.client.tally.merge(what, count, Integer::sum));

@@ -116,7 +116,7 @@ final class Backlog extends ChannelDuplexHandler {
             stranger = false;
             unsentBytes = 0;
             charge.close();
-            charge = budget.open(payer + " (connections)");
+            charge = budget.open(Budget.connectionsOf(payer));
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.Engine;
 import almanac.engine.admit.Budget;
+import almanac.engine.admit.Deadlines;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
@@ -58,7 +59,8 @@ final class EditsOfTables {
             Executor workers = exchange.capacity.workers();
             Function<ManyEdits, CompletableFuture<List<ManyEdits.Result>>> save = none -> CompletableFuture.supplyAsync(
                             () -> read(items, sender, none), isFew ? Runnable::run : workers)
-                    .thenCompose(edits -> engine.run(() -> edits.save(exchange.deadlineMillis())));
+                    .thenCompose(
+                            edits -> engine.run(() -> edits.saveBeside(exchange.charge(), exchange.deadlineMillis())));
             long bytes = Math.max(exchange.contentLength(), (long) EDIT_BYTES * items.size());
             return exchange.admitEdits(
                             payerOf(items),
@@ -92,9 +94,10 @@ final class EditsOfTables {
                         || Boolean.TRUE.equals(edit.get("if_absent")));
     }
 
-    /** Overload is told in each edit's result. Any other failure is thrown. */
+    /** Overload, and a deadline that passed in the queue, are told in each edit's result. Any other failure is thrown. */
     private ManyEdits turnedAway(Throwable failure) {
-        if (AlmanacException.unwrap(failure) instanceof AlmanacException refusal && Budget.isOverload(refusal)) {
+        if (AlmanacException.unwrap(failure) instanceof AlmanacException refusal
+                && (Budget.isOverload(refusal) || Deadlines.isMissed(refusal))) {
             return engine.tables().manyEdits().turningAway(refusal);
         }
         throw new CompletionException(failure);

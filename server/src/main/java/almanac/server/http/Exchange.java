@@ -134,6 +134,21 @@ final class Exchange {
         return requireNonNull(charge);
     }
 
+    /** Has a read's work end soon after its client has gone. */
+    void endWithClient() {
+        CompletableFuture<Boolean> gone = new CompletableFuture<>();
+        charge().abandonAt(gone);
+        if (hasClientGone()) {
+            gone.complete(true);
+        } else {
+            request.response().closeHandler(_ -> gone.complete(true));
+        }
+    }
+
+    boolean hasClientGone() {
+        return request.response().closed() || Backlog.of(request).isClosed();
+    }
+
     /** Once nothing of the body is in memory any more. Any thread. */
     void releaseBody() {
         charge().giveBack(Math.max(0, charge().bytes() - REQUEST_BYTES));

@@ -129,7 +129,11 @@ final class HistoryRoutes {
             }
             List<String> keys = fewKeys(body);
             return exchange.capacity
-                    .run(() -> engine.reads().rowsAt(table, version, keys, exchange.charge()))
+                    .run(() -> engine.lookups()
+                            .charged(
+                                    table,
+                                    keys.size(),
+                                    () -> engine.reads().rowsAt(table, version, keys, exchange.charge())))
                     .thenCompose(rows -> SlicedReply.listing(
                             exchange,
                             fields("version", version),

@@ -316,6 +316,9 @@ public final class HttpApi {
     private CompletableFuture<Reply> dispatch(Exchange exchange, Route route) {
         Supplier<CompletableFuture<Reply>> here = () -> {
             usage.countIfUpload(exchange, route);
+            if (route.isRead() && route.place() != Route.Place.HERE) {
+                exchange.endWithClient();
+            }
             return route.handler().apply(exchange);
         };
         if (route.place().isBuilder()

@@ -104,8 +104,8 @@ final class LookupBatch {
     private int beginPending(int keys) {
         List<Pending> tried = pending;
         pending = new ArrayList<>();
-        if (replyBytes.get() > Allowance.MAX_REPLY_BYTES) {
-            tried.forEach(one -> one.result().complete(error(Allowance.replyTooLarge())));
+        if (replyBytes.get() > Limits.LOOKUP_REPLY_BYTES) {
+            tried.forEach(one -> one.result().complete(error(Limits.replyTooLarge())));
             return 0;
         }
         Queries queries = new Queries(Queries.Later.SUBMITTED, tried.size(), Math.min(keys, Limits.LIGHT_KEYS), 0);
@@ -157,10 +157,10 @@ final class LookupBatch {
     }
 
     private Function<AnswerJson, BooleanSupplier> rows(Keys keys, Answer answer) {
-        if (replyBytes.addAndGet(AnswerJson.expectedBytes(keys, answer)) <= Allowance.MAX_REPLY_BYTES) {
+        if (replyBytes.addAndGet(AnswerJson.expectedBytes(keys, answer)) <= Limits.LOOKUP_REPLY_BYTES) {
             return json -> json.rows(keys, answer);
         }
-        return error(Allowance.replyTooLarge());
+        return error(Limits.replyTooLarge());
     }
 
     private static Function<AnswerJson, BooleanSupplier> error(Throwable failure) {

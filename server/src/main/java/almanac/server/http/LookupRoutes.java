@@ -62,8 +62,8 @@ final class LookupRoutes {
             Keys keys = Keys.of(fields.texts("keys"));
             return answer(exchange, table, keys, fields).thenCompose(answer -> {
                 long bytes = AnswerJson.expectedBytes(keys, answer);
-                if (bytes > Allowance.MAX_REPLY_BYTES) {
-                    throw Allowance.replyTooLarge();
+                if (bytes > Limits.LOOKUP_REPLY_BYTES) {
+                    throw Limits.replyTooLarge();
                 }
                 AnswerJson json = new AnswerJson(bytes);
                 return json.send(exchange, bytes, json.rows(keys, answer));

@@ -220,8 +220,9 @@ final class Relay {
     }
 
     private void check() {
-        if (!sentWhole && exchange.request.response().closed()) {
-            // No handler has heard of it if the client left while the connection to the builder was being made.
+        if ((!sentWhole || exchange.entry().route().isRead())
+                && exchange.request.response().closed()) {
+            // A write that was sent whole goes on, and stays in hand here until it has its outcome.
             done.completeExceptionally(StreamedBody.cut());
         }
         flows.forEach(Flow::resumeIfDrained);

@@ -114,7 +114,7 @@ final class RequestAdmission {
 
     /** While it waited, its client may have gone, or its token ended. */
     private static void requireStillWanted(Exchange exchange) {
-        if (exchange.request.response().closed() || Backlog.of(exchange.request).isClosed()) {
+        if (exchange.hasClientGone()) {
             throw StreamedBody.cut();
         }
         exchange.requireToken();
@@ -144,15 +144,16 @@ final class RequestAdmission {
      */
     private void runAfterReading(Runnable action) {
         if (afterReading.isEmpty()) {
-            var _ = loop.schedule(() -> context.dispatch(this::runGathered), 1, TimeUnit.NANOSECONDS);
+            var _ = loop.schedule(this::runGathered, 1, TimeUnit.NANOSECONDS);
         }
         afterReading.add(action);
     }
 
+    /** The context reports a failure of one, and the others go on. */
     private void runGathered() {
         List<Runnable> actions = afterReading;
         afterReading = new ArrayList<>();
-        actions.forEach(Runnable::run);
+        actions.forEach(context::dispatch);
     }
 
     /** Null also for one with a large body, or a body of unknown size. The budget has those take turns. */

@@ -4,13 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Engine;
 import almanac.engine.catalog.Ids;
-import almanac.engine.core.ErrorCode;
-import almanac.engine.core.Limits;
 import almanac.engine.core.TableName;
 import almanac.engine.upload.Reviews;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Looking at a replace that is in review, and approving it. Only a builder runs these handlers. */
@@ -41,12 +40,11 @@ final class ReviewRoutes {
         long upload = UploadRoutes.id(exchange);
         return exchange.withFields(List.of("keys"), body -> {
             List<String> keys = body.texts("keys");
-            if (keys.size() > Limits.KEYS_PER_LOOKUP) {
-                throw ErrorCode.TOO_LARGE.because(
-                        "A lookup takes at most " + Limits.KEYS_PER_LOOKUP + " keys. Split it.");
-            }
+            LookupLimits.checkedCount(keys.size());
+            Supplier<Reviews.Rows> lookup =
+                    () -> reviews().lookup(table, exchange.grant().credential(), upload, keys, exchange.charge());
             return exchange.capacity
-                    .run(() -> reviews().lookup(table, exchange.grant().credential(), upload, keys, exchange.charge()))
+                    .run(() -> engine.lookups().charged(table, keys.size(), lookup))
                     .thenCompose(found -> SlicedReply.listing(
                             exchange,
                             Reply.fields("upload", Ids.text(upload), "version", found.version()),

@@ -52,6 +52,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one node says of itself, and what any node gathers from them all. */
 final class NodeStatus {
+    private static final int SHOWN_SHARES = 8;
     static final String SLOW = "slow";
     static final String DISK_STALLED = "disk_stalled";
     static final String OLD_ADMIN_TOKEN = "has_old_admin_token";
@@ -203,7 +204,11 @@ final class NodeStatus {
                         "bytes",
                         engine.budget().bytes(),
                         "used_bytes",
-                        engine.budget().usedBytes()));
+                        engine.budget().usedBytes(),
+                        "largest_shares",
+                        engine.budget().largestShares(SHOWN_SHARES),
+                        "places",
+                        engine.admission().places()));
         if (pointer != null) {
             details.put("pointer", pointer.status());
         }

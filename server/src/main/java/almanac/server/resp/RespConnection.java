@@ -2,6 +2,7 @@ package almanac.server.resp;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
@@ -58,6 +59,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private static final int MOST_AHEAD_BYTES = 256 << 20;
 
+    /** The buffers of an ordinary pipeline, which may go to a second share while this part of the budget stays free. */
+    private static final int USUAL_BYTES = 1 << 20;
+
+    private static final int PART_KEPT_FREE = 6;
+
     final OpenReads openReads = new OpenReads();
 
     /** What a key added to its last reply, by which the next is judged before it is made. */
@@ -78,6 +84,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Future<?> stallCheck;
     private @Nullable ScheduledFuture<?> laterFlush;
     private @Nullable Charge charge;
+
+    /** For what its payer's own share had no room for at the end of the last turn. */
+    private @Nullable Charge overflow;
     /** The part of the charge that is for commands, with those of the next read. */
     private long commandRoom;
     /** Whether the socket has taken nothing of the unsent replies since the last check. */
@@ -208,6 +217,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         admission.reportThrottled();
         replies.discard();
         putOff.clear();
+        closeOverflow();
         if (charge != null) {
             charge.close();
         }
@@ -620,6 +630,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void chargeBuffers() {
+        closeOverflow();
         boolean outgrown = commandBytes() - commandRoom > Limits.LIGHT_BYTES;
         commandRoom = commandBytes();
         long unsent = replies.unsentBytes();
@@ -641,11 +652,31 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 // It takes in no more until it has run what it holds.
                 held.force(more);
                 readAhead.setFull(true);
-            } else if (!isAhead && unsent > 0) {
-                drop();
-            } else {
-                refuseRest(held.refusalOf(more));
+            } else if (bytes > USUAL_BYTES || !overflows(more)) {
+                if (!isAhead && unsent > 0) {
+                    drop();
+                } else {
+                    refuseRest(held.refusalOf(more));
+                }
             }
+        }
+    }
+
+    /** A tenant whose requests fill its share is to be told so by refusals, which need their connection. */
+    private boolean overflows(long bytes) {
+        Budget budget = session.budget();
+        if (!session.hasToken() || budget.bytes() - budget.usedBytes() - bytes < budget.bytes() / PART_KEPT_FREE) {
+            return false;
+        }
+        overflow = budget.open(Budget.connectionsOf(session.payer()));
+        overflow.force(bytes);
+        return true;
+    }
+
+    private void closeOverflow() {
+        if (overflow != null) {
+            overflow.close();
+            overflow = null;
         }
     }
 
