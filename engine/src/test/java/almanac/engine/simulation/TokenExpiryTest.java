@@ -89,8 +89,13 @@ class TokenExpiryTest {
     void committersWhoseClocksAreAheadEndNoReview(boolean startSo) {
         Scene.small(scene -> {
             scene.replace("", Scene.file(1, "1"));
-            long review = scene.replace("review=true", Scene.file(1, "2")).upload();
-            Caller approver = new Caller(issue(scene).id(), "yes");
+            scene.auditor.stop();
+            long review = scene.open(
+                            new Caller(issue(scene).id(), "file"),
+                            scene.upload(TABLE, "review=true", Scene.file(1, "2")))
+                    .finish()
+                    .upload();
+            Caller approver = new Caller("", "yes");
             List<Machine> committers = scene.cluster.with(Role.COMMIT);
             committers.forEach(machine -> {
                 if (startSo) {
