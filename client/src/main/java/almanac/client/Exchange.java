@@ -410,6 +410,9 @@ final class Exchange {
 
     private AlmanacClientException refusal(Problem problem, boolean isRetry) {
         last = problem;
+        if (hasUnsettledAttempt()) {
+            call.noteOtherAttempt();
+        }
         RefusedException refused = new RefusedException(problem);
         return Outcome.ofFailure(refused, isRetry) instanceof Outcome.Refused ? refused : giveUp();
     }

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the edits of one {@link Almanac#edit} to their outcomes, on the caller's thread. Each request has the first of those that are
- * still open, so a table's edits keep their order.
+ * still open, so a table's edits keep their order. A table whose edit was left open rests until the others have had their turn.
  */
 final class ManyEdits {
     /** A request of this size is answered before the client loses patience with its node, and fits the smallest. */
@@ -86,6 +87,12 @@ final class ManyEdits {
     /** Those that may have saved one of these edits. None of the others may go to the next tenant of that name. */
     private final Set<String> reachedTenants = new HashSet<>();
 
+    /** Those that get no request before the next pause, each with what left it open. */
+    private final Map<TableName, Problem> resting = new LinkedHashMap<>();
+
+    /** It is halved while requests are refused for one of their edits, until that one is alone. */
+    private int editsAtOnce = EDITS_AT_ONCE;
+
     ManyEdits(Transport transport, List<TableEdit> edits) {
         this.transport = transport;
         this.all = edits.stream().map(Pending::new).toList();
@@ -98,13 +105,19 @@ final class ManyEdits {
         long deadlineNanos = System.nanoTime() + allowedNanos;
         while (!open.isEmpty()) {
             int before = open.size();
-            Problem leftOpen = sendFirst();
+            List<Pending> next = open.stream()
+                    .filter(pending -> !resting.containsKey(pending.edit.table()))
+                    .limit(editsAtOnce)
+                    .toList();
+            if (next.isEmpty()) {
+                pause(resting.values().iterator().next(), deadlineNanos);
+                resting.clear();
+                continue;
+            }
+            send(next);
             open.removeIf(pending -> pending.outcome != null);
             if (open.size() < before) {
                 deadlineNanos = System.nanoTime() + allowedNanos;
-            }
-            if (leftOpen != null && !open.isEmpty()) {
-                pause(leftOpen, deadlineNanos);
             }
         }
         all.forEach(this::noteForRetries);
@@ -141,10 +154,9 @@ final class ManyEdits {
                 .expecting("results");
     }
 
-    /** Returns what has left the first of them open that is worth sending again. */
-    private @Nullable Problem sendFirst() {
+    /** Sends as many of them as fit. */
+    private void send(List<Pending> next) {
         try {
-            List<Pending> next = open.subList(0, Math.min(open.size(), EDITS_AT_ONCE));
             askForIds(next);
             List<byte[]> first = new ArrayList<>();
             int bytes = 0;
@@ -156,24 +168,61 @@ final class ManyEdits {
                 }
                 first.add(json);
             }
-            Call call = callOf(first, open.get(0).edit.idempotencyKey());
-            JsonTree results = transport.send(call).json().required("results");
-            for (int index = 0; index < first.size(); index++) {
-                Pending pending = open.get(index);
-                pending.wasLost |= call.hadOtherAttempt();
-                if (pending.wasLost || results.path(index).has("version")) {
-                    reachedTenants.add(pending.edit.table().tenant());
-                }
-            }
-            Problem leftOpen = judge(results, first.size());
-            // Only now, since a passing failure beside tenant_changed doesn't show that the id was right.
-            next.stream()
-                    .filter(pending -> pending.isTied)
-                    .forEach(pending -> reachedTenants.add(pending.edit.table().tenant()));
-            return leftOpen;
+            send(callOf(first, next.get(0).edit.idempotencyKey()), next.subList(0, first.size()));
         } catch (AlmanacClientException failure) {
             open.forEach(pending -> fail(pending, failure));
-            return null;
+        }
+    }
+
+    private void send(Call call, List<Pending> sent) {
+        JsonTree results;
+        try {
+            results = transport.send(call).json().required("results");
+        } catch (AlmanacClientException failure) {
+            if (failure.problem().status() != 400 && failure.problem().status() != 413) {
+                throw failure;
+            }
+            noteLost(sent, call.hadOtherAttempt() || !(failure instanceof RefusedException));
+            narrowDown(sent, failure);
+            return;
+        }
+        editsAtOnce = Math.min(EDITS_AT_ONCE, 2 * editsAtOnce);
+        noteLost(sent, call.hadOtherAttempt());
+        for (int index = 0; index < sent.size(); index++) {
+            if (results.path(index).has("version")) {
+                reachedTenants.add(sent.get(index).edit.table().tenant());
+            }
+        }
+        judge(results, sent);
+        // Only now, since a passing failure beside tenant_changed doesn't show that the id was right.
+        sent.stream()
+                .filter(pending -> pending.isTied)
+                .forEach(pending -> reachedTenants.add(pending.edit.table().tenant()));
+    }
+
+    private void noteLost(List<Pending> sent, boolean wasLost) {
+        for (Pending pending : sent) {
+            pending.wasLost |= wasLost;
+            if (pending.wasLost) {
+                reachedTenants.add(pending.edit.table().tenant());
+            }
+        }
+    }
+
+    /** For a request that was refused for its size or its JSON, of which one edit may be the cause. */
+    private void narrowDown(List<Pending> sent, AlmanacClientException ofAll) {
+        editsAtOnce = Math.max(1, sent.size() / 2);
+        if (sent.size() == 1) {
+            Pending alone = sent.get(0);
+            if (ofAll.problem().status() == 413) {
+                fail(alone, ofAll);
+            } else {
+                // No node would have taken this JSON.
+                alone.outcome = Outcome.ofFailure(ofAll, alone.isRetry(ofAll.problem()));
+            }
+            if (alone.outcome instanceof Outcome.Unknown) {
+                giveUpRestOf(Map.of(alone.edit.table(), ofAll.problem()));
+            }
         }
     }
 
@@ -225,22 +274,19 @@ final class ManyEdits {
         return true;
     }
 
-    /** A refusal of a whole request says nothing of other sendings, nor one for its size of an attempt at a larger node. */
+    /** A refusal of a whole request says nothing of other sendings, such as an attempt at a larger node. */
     private static void fail(Pending pending, AlmanacClientException ofAll) {
-        if (ofAll instanceof RefusedException refused
-                && !pending.isRetry(refused.problem())
-                && refused.problem().status() != 413) {
+        if (ofAll instanceof RefusedException refused && !pending.isRetry(refused.problem())) {
             pending.outcome = new Outcome.Refused<>(refused);
         } else {
             pending.giveUp(ofAll.problem());
         }
     }
 
-    private @Nullable Problem judge(JsonTree results, int count) {
+    private void judge(JsonTree results, List<Pending> sent) {
         Map<TableName, Problem> stuck = new HashMap<>();
-        Problem first = null;
-        for (int index = 0; index < count; index++) {
-            Pending pending = open.get(index);
+        for (int index = 0; index < sent.size(); index++) {
+            Pending pending = sent.get(index);
             JsonTree result = results.path(index);
             if (result.has("version")) {
                 Commit commit = new Commit(result);
@@ -252,7 +298,7 @@ final class ManyEdits {
             pending.isTied |= Response.isPassing(problem.status());
             if (problem.code().equals("tenant_changed")) {
                 if (tieAnew(pending, problem)) {
-                    first = first == null ? problem : first;
+                    resting.putIfAbsent(pending.edit.table(), problem);
                 } else {
                     pending.giveUp(problem);
                 }
@@ -265,16 +311,20 @@ final class ManyEdits {
                 stuck.putIfAbsent(pending.edit.table(), problem);
             } else {
                 pending.leftOpenBy = problem;
-                first = first == null ? problem : first;
+                resting.putIfAbsent(pending.edit.table(), problem);
             }
         }
+        giveUpRestOf(stuck);
+    }
+
+    /** They mustn't overtake an edit that stays open. */
+    private void giveUpRestOf(Map<TableName, Problem> stuck) {
         for (Pending pending : open) {
             Problem problem = stuck.get(pending.edit.table());
             if (problem != null && pending.outcome == null) {
                 pending.giveUp(problem);
             }
         }
-        return first;
     }
 
     private void pause(Problem last, long deadlineNanos) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 
 import almanac.client.FakeHttpNode.Answer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -13,6 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the client makes of the results of {@code POST /v1/edits}. */
 @Timeout(120)
@@ -73,6 +76,51 @@ class ManyEditsTest {
 
         answers.addAll(List.of(Answer.HANG_UP, Answer.error(413, "too_large")));
         assertThat(send(edits("a/t"))).containsExactly("Unknown");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, invalid_request", "413, too_large"})
+    void editForWhichAWholeRequestIsRefusedFailsNoOther(int status, String code) {
+        answers.add(Answer.error(status, code));
+        answer(SAVED, SAVED);
+        answers.addAll(List.of(Answer.error(status, code), Answer.error(status, code)));
+        answer(SAVED);
+
+        assertThat(send(edits("a/t", "a/t", "a/t", "a/t")))
+                .containsExactly("Committed", "Committed", "Refused", "Committed");
+    }
+
+    @Test
+    void retryWhoseJsonNoNodeTakesIsRefused() {
+        answers.add(Answer.error(400, "invalid_request"));
+        WriteOptions ownKey = WriteOptions.DEFAULT.idempotencyKey("1");
+
+        assertThat(send(List.of(TableEdit.of(new TableName("a", "t"), Edit.delete("k"), ownKey))))
+                .containsExactly("Refused");
+    }
+
+    @Test
+    void retryThatIsTooLargeHoldsUpOnlyItsOwnTable() {
+        answers.addAll(List.of(Answer.error(413, "too_large"), Answer.error(413, "too_large")));
+        answer(SAVED);
+        List<TableEdit> edits = new ArrayList<>(edits("a/t", "a/u"));
+        edits.add(0, TableEdit.of(new TableName("a", "t"), Edit.delete("k"), WriteOptions.DEFAULT.idempotencyKey("1")));
+
+        assertThat(send(edits)).containsExactly("Unknown", "Unknown", "Committed");
+
+        assertThat(keysIn(2)).containsExactly(edits.get(2).idempotencyKey());
+    }
+
+    @Test
+    void tableThatIsThrottledHoldsUpNoOther() {
+        String throttled = "{'status':429,'error':{'code':'too_many_requests','retry_after_seconds':3600}}";
+        answer(Stream.generate(() -> throttled).limit(1000).toArray(String[]::new));
+        answer(SAVED);
+
+        assertThat(send(edits(IntStream.range(0, 1002)
+                        .mapToObj(at -> at <= 1000 ? "a/busy" : "b/t")
+                        .toArray(String[]::new))))
+                .endsWith("Unknown", "Committed");
     }
 
     @Test
