@@ -3,9 +3,7 @@ package almanac.flink;
 import static java.util.Objects.requireNonNull;
 
 import almanac.client.Enriched;
-import almanac.client.Enricher;
 import almanac.client.EnrichmentPlan;
-import almanac.client.Lookups;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
@@ -29,7 +27,7 @@ final class EnrichmentOperator<E, R> extends AbstractStreamOperator<R>
     private final EnrichmentPlan<E> plan;
     private final FlinkEnrichment.Join<E, R> join;
 
-    private transient Enricher<E> enricher;
+    private transient SharedClient.Stage<E> enricher;
     private transient List<StreamRecord<E>> waiting;
     private transient boolean hasTimer;
 
@@ -45,13 +43,13 @@ final class EnrichmentOperator<E, R> extends AbstractStreamOperator<R>
     @Override
     public void open() throws Exception {
         super.open();
-        Lookups lookups = enrichment.lookupsIn(getRuntimeContext());
-        enricher = lookups.enricher(plan);
+        SharedClient client = enrichment.clientIn(getRuntimeContext());
+        enricher = client.new Stage<>(plan);
         waiting = new ArrayList<>();
         copier = getExecutionConfig().isObjectReuseEnabled()
                 ? requireNonNull(getOperatorConfig().getTypeSerializerIn(0, getUserCodeClassloader()))
                 : null;
-        new LocalGauges(lookups).addTo(getMetricGroup().addGroup("almanac"));
+        new LocalGauges(client).addTo(getMetricGroup().addGroup("almanac"));
     }
 
     @Override

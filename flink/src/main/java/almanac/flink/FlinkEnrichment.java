@@ -28,7 +28,7 @@ import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 public final class FlinkEnrichment implements Serializable {
     private static final long serialVersionUID = 1;
 
-    /** Runs in each task manager, so that a token needn't be part of the job. */
+    /** Runs in each task manager, so that a token needn't be part of the job. It runs again if the token is refused, so read that here. */
     @FunctionalInterface
     public interface Connect extends Serializable {
         Almanac connect() throws Exception;
@@ -48,7 +48,7 @@ public final class FlinkEnrichment implements Serializable {
     /** A client lasts as long as its job's classes do in the task manager. */
     private record Owner(UUID enrichment, ClassLoader classes) {}
 
-    private static final Map<Owner, Lookups> SHARED = new ConcurrentHashMap<>();
+    private static final Map<Owner, SharedClient> SHARED = new ConcurrentHashMap<>();
 
     private final UUID id = UUID.randomUUID();
     private final Connect connect;
@@ -74,20 +74,14 @@ public final class FlinkEnrichment implements Serializable {
         return events.transform("Almanac", resultType, new EnrichmentOperator<>(this, plan, join));
     }
 
-    Lookups lookupsIn(RuntimeContext task) throws Exception {
-        Owner owner = new Owner(id, task.getUserCodeClassLoader());
-        synchronized (SHARED) {
-            Lookups lookups = SHARED.get(owner);
-            if (lookups == null) {
-                Almanac client = connect.connect();
-                task.registerUserCodeClassLoaderReleaseHookIfAbsent("almanac-" + UUID.randomUUID(), () -> {
-                    SHARED.remove(owner);
-                    client.close();
-                });
-                lookups = open.open(client);
-                SHARED.put(owner, lookups);
-            }
-            return lookups;
-        }
+    SharedClient clientIn(RuntimeContext task) {
+        return SHARED.computeIfAbsent(new Owner(id, task.getUserCodeClassLoader()), owner -> {
+            SharedClient client = new SharedClient(connect, open);
+            task.registerUserCodeClassLoaderReleaseHookIfAbsent("almanac-" + UUID.randomUUID(), () -> {
+                SHARED.remove(owner);
+                client.close();
+            });
+            return client;
+        });
     }
 }

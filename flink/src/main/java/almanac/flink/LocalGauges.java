@@ -1,7 +1,6 @@
 package almanac.flink;
 
 import almanac.client.LocalStats;
-import almanac.client.Lookups;
 import org.apache.flink.metrics.MetricGroup;
 
 /** Shows {@link LocalStats} among an operator's metrics. They are of the task manager's one client, so don't add them up over tasks. */
@@ -9,13 +8,13 @@ final class LocalGauges {
     /** Reading them goes over all local tables, and a reporter asks for one gauge after another. */
     private static final long KEEP_NANOS = 1_000_000_000;
 
-    private final Lookups lookups;
+    private final SharedClient client;
     private LocalStats stats;
     private long readAtNanos = System.nanoTime();
 
-    LocalGauges(Lookups lookups) {
-        this.lookups = lookups;
-        this.stats = lookups.localStats();
+    LocalGauges(SharedClient client) {
+        this.client = client;
+        this.stats = client.localStats();
     }
 
     void addTo(MetricGroup group) {
@@ -31,7 +30,7 @@ final class LocalGauges {
 
     private synchronized LocalStats stats() {
         if (System.nanoTime() - readAtNanos > KEEP_NANOS) {
-            stats = lookups.localStats();
+            stats = client.localStats();
             readAtNanos = System.nanoTime();
         }
         return stats;

@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.client.Almanac;
+import almanac.client.EnrichmentPlan;
 import almanac.client.LookupOptions;
-import almanac.client.Query;
-import almanac.client.TableName;
-import almanac.reference.KnownBug;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -17,8 +15,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.api.common.functions.RuntimeContext;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(60)
 class RotatedTokenTest {
     private final List<Runnable> releaseHooks = new ArrayList<>();
     private final RuntimeContext task = (RuntimeContext) Proxy.newProxyInstance(
@@ -30,34 +31,58 @@ class RotatedTokenTest {
                 return null;
             });
 
-    private volatile String token = "old";
+    private final HttpServer node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    private final FlinkEnrichment enrichment = FlinkEnrichment.of(
+            () -> Almanac.connect("http://127.0.0.1:" + node.getAddress().getPort(), this.givenToken),
+            client -> client.openLookups(LookupOptions.DEFAULT.withDeadline(Duration.ofMinutes(1))));
 
-    @Test
-    @KnownBug("user4-4")
-    void taskThatRestartsAfterARefusalConnectsWithTheNewToken() throws Exception {
-        HttpServer node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    private volatile String token = "old";
+    private volatile String givenToken = "old";
+
+    RotatedTokenTest() throws IOException {
         node.createContext("/", this::answer);
         node.start();
-        try {
-            String url = "http://127.0.0.1:" + node.getAddress().getPort();
-            FlinkEnrichment enrichment = FlinkEnrichment.of(
-                    () -> Almanac.connect(url, token),
-                    client -> client.openLookups(LookupOptions.DEFAULT.withDeadline(Duration.ofMinutes(1))));
-            assertThat(failureInANewTask(enrichment)).as("before the rotation").isEmpty();
-            token = "new";
-            failureInANewTask(enrichment);
+    }
 
-            assertThat(failureInANewTask(enrichment)).as("after a restart").isEmpty();
-        } finally {
-            releaseHooks.forEach(Runnable::run);
-            node.stop(0);
+    @AfterEach
+    void stop() {
+        releaseHooks.forEach(Runnable::run);
+        node.stop(0);
+    }
+
+    @Test
+    void rotationFailsNoEventOfAnyOperatorOrOfATaskThatRestarts() throws Exception {
+        var first = newTask();
+        var second = newTask();
+        assertThat(failureIn(first)).as("before the rotation").isEmpty();
+
+        token = "new";
+        givenToken = "new";
+
+        assertThat(List.of(failureIn(first), failureIn(second), failureIn(newTask())))
+                .containsOnly("");
+    }
+
+    @Test
+    void revokedTokenFailsEventsUntilANewOneIsInPlace() throws Exception {
+        var stage = newTask();
+        token = "new";
+        assertThat(failureIn(stage)).isEqualTo("unauthorized");
+
+        givenToken = "new";
+
+        while (!failureIn(stage).isEmpty()) {
+            Thread.sleep(10);
         }
     }
 
-    private String failureInANewTask(FlinkEnrichment enrichment) throws Exception {
-        return enrichment
-                .lookupsIn(task)
-                .getAll(List.of(new Query(TableName.parse("acme/prices"), List.of("k"))))
+    private SharedClient.Stage<String> newTask() throws Exception {
+        return enrichment.clientIn(task)
+        .new Stage<>(EnrichmentPlan.<String>byTenant(event -> "acme").lookUp("prices", event -> event));
+    }
+
+    private static String failureIn(SharedClient.Stage<String> stage) throws Exception {
+        return stage.enrichAll(List.of("k"))
                 .get(0)
                 .failure()
                 .map(failure -> failure.code())
