@@ -1,7 +1,7 @@
 # A client lacks in an outage what it should have had locally
 
 Names: user4-2, user4-5, java4-7
-State: open
+State: fixed
 
 ## Who found it
 
@@ -15,14 +15,25 @@ Independent testers, which are models.
 
 ## Cause
 
-- Only `LocalFolder.restore` reads the folder, and only once.
-- `LocalLookups.missingTable` says nothing of a table of which the client has seen a version.
-- `LocalFolder.write` skips a table whose version it has written, and never looks at the file again.
+- Only `LocalFolder.restore` read the folder, once, and only if it got the lock.
+- `LocalLookups.missingTable` said nothing of a table of which the client had seen a version.
+- `LocalFolder.write` skipped a table whose version it had written, and never looked at the file again.
 
 ## Fix
 
-None was tried.
+A model fixed them, and three leads beside them.
+
+- A client reads its folder at the start, even if another has the lock. Files are replaced whole or added to, so it sees what a crash would have left. Reading it only once it is free was weighed, and would have failed the events of the overlap.
+- A tenant's list answers for a table that the client has read, if the list is known to be newer than the last version that the client saw. So a table that the client has just made again is never called missing. An enricher follows the list as soon as a local table is dropped.
+- Each save looks whether the tables' files and the lock's are still there, and makes them again if not.
+- An error such as too many open files counted as damage, and the tables were deleted. Such a file is now kept and tried again, until a node answers.
+- A new token emptied the folder, and each table came back only with its next event, so an outage soon afterwards failed events. The index now ends with the names of its tables and lists, which any token can read, and a new client fetches those at once. The rows are still deleted, since only a node can tell what the new token may read.
 
 ## Test
 
-These are expected to fail: `LocalFolderTest.folderThatIsInUseAtTheStartIsReadOnceItIsFree`, `LocalTablesTest.droppedTableIsKnownToBeMissing` and `LocalFolderTest.fileThatIsDeletedUnderARunningClientIsWrittenAgain`.
+`LocalFolderTest` has the folder's cases. `LocalTablesTest` has `droppedTableIsKnownToBeMissing`, `enricherLearnsOfADropWithoutAnEventAndFindsItsOwnNewTableAtOnce` and `newTokenFetchesTheFoldersTablesBeforeAnyLookup`.
+
+## Cost
+
+Each save makes one `stat` for each table. The names of tables and tenants stay in the folder after a revocation.
+A process that starts with a new token during an outage has no tables, as before. One that takes a folder over saves its own tables, and not those that the other fetched after it had started.

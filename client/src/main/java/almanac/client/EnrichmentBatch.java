@@ -205,7 +205,7 @@ final class EnrichmentBatch<E> {
                 Rows rows = all.get(index);
                 take(groups.get(index), rows);
                 Problem problem = rows.isNoTable() ? null : rows.problem();
-                if (problem != null && problem.code().equals("unavailable")) {
+                if (problem != null && problem.code().equals("unavailable") && !problem.equals(Stalls.STALLED)) {
                     failed.add(groups.get(index));
                 }
             }

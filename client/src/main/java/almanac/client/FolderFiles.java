@@ -4,11 +4,13 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The <em>index</em> says whose the folder is, and lists the tables with their versions and ages. A table's file has, for each saved
  * version, a head and then the segments that changed. A head names the version that it follows, so a gap reads as damage. It is written anew once it has twice the table's size.
+ * Files are replaced whole or added to, so a reader needs no lock: it sees what a crash would have left.
  */
 final class FolderFiles {
     static final String TABLE = ".almanac-table";
@@ -38,6 +41,7 @@ final class FolderFiles {
 
     static final String INDEX = "almanac-index";
     private static final String FORMAT = "local tables 3";
+    private static final String NAMES = "names 1";
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int SMALL_FILE_BYTES = 32 << 10;
 
@@ -48,12 +52,31 @@ final class FolderFiles {
 
     record Index(String identity, long tokenExpiresAtMillis, List<SavedTable> tables, List<SavedTenant> tenants) {}
 
+    /** The tables, and the tenants' lists, that are worth fetching again. A client with any token can read these. */
+    record Names(List<TableName> tables, List<String> tenants) {
+        static final Names NONE = new Names(List.of(), List.of());
+    }
+
     /** The segments in which a version differs from an earlier one. */
     record Changes(long sinceVersion, BitSet segments) {}
 
     private interface Writing {
         /** Returns false to give up. */
         boolean to(DataOutputStream out) throws IOException;
+    }
+
+    private interface Reading<T> {
+        @Nullable
+        T from(DataInputStream in) throws IOException;
+    }
+
+    /** What no later reading will mend. */
+    private static final class Damage extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Damage(String message) {
+            super(message);
+        }
     }
 
     private final Path folder;
@@ -70,9 +93,9 @@ final class FolderFiles {
 
     /** Null if there is none, or it is damaged, or of another token or format. */
     @Nullable
-    Index readIndex() {
-        try (DataInputStream in = open(folder.resolve(INDEX))) {
-            BinaryReader index = readBlock(in, owner, Files.size(folder.resolve(INDEX)));
+    Index readIndex() throws IOException {
+        return read(folder.resolve(INDEX), in -> {
+            BinaryReader index = readBlock(in, owner);
             String identity = index.text();
             long expiresAtMillis = index.number();
             List<SavedTable> tables = new ArrayList<>();
@@ -86,12 +109,22 @@ final class FolderFiles {
                 tenants.add(new SavedTenant(name, listing, index.number()));
             }
             return new Index(identity, expiresAtMillis, tables, tenants);
-        } catch (IOException unusable) {
-            return null;
-        }
+        });
     }
 
-    void writeIndex(Index index) throws IOException {
+    Names readNames() throws IOException {
+        Names names = read(folder.resolve(INDEX), in -> {
+            in.skipNBytes(in.readInt() + (long) Integer.BYTES);
+            BinaryReader block = readBlock(in, NAMES);
+            return new Names(texts(block).stream().map(TableName::parse).toList(), texts(block));
+        });
+        return names == null ? Names.NONE : names;
+    }
+
+    void writeIndex(Index index, Names names) throws IOException {
+        BinaryWriter named = new BinaryWriter(BUFFER_BYTES);
+        texts(names.tables().stream().map(TableName::toString).toList(), named);
+        texts(names.tenants(), named);
         BinaryWriter out = new BinaryWriter(BUFFER_BYTES);
         text(index.identity(), out);
         out.number(index.tokenExpiresAtMillis());
@@ -113,6 +146,7 @@ final class FolderFiles {
                 /* isSynced= */ true,
                 file -> {
                     writeBlock(out.toBytes(), owner, file);
+                    writeBlock(named.toBytes(), NAMES, file);
                     return true;
                 });
     }
@@ -127,21 +161,17 @@ final class FolderFiles {
 
     /** Null unless its file has that very version, whole, in at most so many bytes. A later one may follow, which is cut off. */
     @Nullable
-    LocalImage readTable(SavedTable table, String identity, long mostBytes) {
-        Path file = fileOf(table.name());
+    LocalImage readTable(SavedTable table, String identity, long mostBytes) throws IOException {
         String seal = sealOf(table.name(), identity);
-        try (DataInputStream in = open(file)) {
-            long size = Files.size(file);
+        return read(fileOf(table.name()), in -> {
             for (LocalImage image = null; ; ) {
-                image = readVersion(in, seal, size, image, mostBytes);
+                image = readVersion(in, seal, image, mostBytes);
                 if (image == null || image.version >= table.version()) {
                     // A crash came between this file and the index. It is written anew before it is added to.
                     return image;
                 }
             }
-        } catch (IOException damaged) {
-            return null;
-        }
+        });
     }
 
     /**
@@ -197,9 +227,8 @@ final class FolderFiles {
 
     /** Null if it is too large. */
     private static @Nullable LocalImage readVersion(
-            DataInputStream in, String seal, long size, @Nullable LocalImage before, long mostBytes)
-            throws IOException {
-        BinaryReader head = readBlock(in, seal, size);
+            DataInputStream in, String seal, @Nullable LocalImage before, long mostBytes) throws IOException {
+        BinaryReader head = readBlock(in, seal);
         long version = head.number();
         long sinceVersion = head.number();
         long seed = head.number();
@@ -208,13 +237,13 @@ final class FolderFiles {
         int count = (int) head.number();
         BitSet changed = bits(head);
         if (before == null ? changed.cardinality() != count : before.version != sinceVersion || before.seed != seed) {
-            throw new IOException("A version is missing.");
+            throw new Damage("A version is missing.");
         }
         byte[][] segments = before == null ? new byte[count][] : before.segments;
         long bytes = before == null ? 0 : before.segmentBytes();
         for (int index = changed.nextSetBit(0); index >= 0; index = changed.nextSetBit(index + 1)) {
             bytes -= before == null ? 0 : segments[index].length;
-            segments[index] = readBlock(in, sealOf(seal, version, seed, index), size).bytes;
+            segments[index] = readBlock(in, sealOf(seal, version, seed, index)).bytes;
             bytes += segments[index].length;
             if (bytes + LocalImage.overheadOf(shape, count) > mostBytes) {
                 return null;
@@ -264,14 +293,14 @@ final class FolderFiles {
         out.writeInt(checksum(bytes, seal));
     }
 
-    private static BinaryReader readBlock(DataInputStream in, String seal, long fileBytes) throws IOException {
+    private static BinaryReader readBlock(DataInputStream in, String seal) throws IOException {
         int length = in.readInt();
-        if (length < 0 || length > fileBytes) {
-            throw new IOException("A block's length is damaged.");
+        if (length < 0) {
+            throw new Damage("A block's length is damaged.");
         }
         byte[] bytes = in.readNBytes(length);
         if (in.readInt() != checksum(bytes, seal)) {
-            throw new IOException("A block fails its checksum.");
+            throw new Damage("A block fails its checksum.");
         }
         return new BinaryReader(bytes, 0, length);
     }
@@ -283,8 +312,13 @@ final class FolderFiles {
         return (int) checksum.getValue();
     }
 
-    private static DataInputStream open(Path file) throws IOException {
-        return new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
+    /** Null if it is missing or damaged. Any other failure, such as too many open files, says nothing of it, and is thrown. */
+    private static <T> @Nullable T read(Path file, Reading<T> reading) throws IOException {
+        try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            return reading.from(in);
+        } catch (NoSuchFileException | EOFException | Damage unusable) {
+            return null;
+        }
     }
 
     private static DataOutputStream buffered(OutputStream file) {

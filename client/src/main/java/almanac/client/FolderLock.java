@@ -7,7 +7,12 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * itself grants only once, whatever the system has released.
  */
 final class FolderLock {
+    private static final String GATE = "almanac-gate";
+    private static final String LOCK = "almanac-lock";
+
     private final Path folder;
+    private List<@Nullable Object> takenFiles = List.of();
     private @Nullable FileChannel gate;
     private @Nullable FileChannel lock;
 
@@ -29,9 +38,10 @@ final class FolderLock {
     boolean tryTake() throws IOException {
         boolean isTaken = false;
         try {
-            gate = FileChannel.open(folder.resolve("almanac-gate"), CREATE, READ, WRITE);
+            gate = FileChannel.open(folder.resolve(GATE), CREATE, READ, WRITE);
             if (gate.tryLock(0, Long.MAX_VALUE, /* shared= */ true) != null) {
-                lock = FileChannel.open(folder.resolve("almanac-lock"), CREATE, WRITE);
+                lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
+                takenFiles = files();
                 isTaken = lock.tryLock() != null;
             }
             return isTaken;
@@ -42,6 +52,24 @@ final class FolderLock {
                 release();
             }
         }
+    }
+
+    /** For one that was taken. False once either file has been deleted, since another may then take the folder too. */
+    boolean holds() throws IOException {
+        try {
+            return files().equals(takenFiles);
+        } catch (NoSuchFileException deleted) {
+            return false;
+        }
+    }
+
+    /** Opens neither. */
+    private List<@Nullable Object> files() throws IOException {
+        return Arrays.asList(
+                Files.readAttributes(folder.resolve(GATE), BasicFileAttributes.class)
+                        .fileKey(),
+                Files.readAttributes(folder.resolve(LOCK), BasicFileAttributes.class)
+                        .fileKey());
     }
 
     void release() throws IOException {

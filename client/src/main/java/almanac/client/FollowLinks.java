@@ -149,6 +149,9 @@ final class FollowLinks {
             boolean isSentOn =
                     !refusal.holders().isEmpty() && !refusal.holders().equals(one.holders);
             one.holders = refusal.holders();
+            if (isSentOn) {
+                routes.doubt(one.routeName());
+            }
             one.notBeforeMillis = isSentOn && one.attempts == 0
                     ? LocalClock.NEVER
                     : LocalClock.now() + pause(one.attempts, LONGEST_PAUSE_MILLIS);
@@ -172,16 +175,28 @@ final class FollowLinks {
         return first;
     }
 
-    /** The copy that its lookups go to comes first, unless some are to be passed over. */
+    /**
+     * The nodes that it was sent to come first, and then its copies by the placement, since either may be the newer word. Among those, the one
+     * that its lookups go to comes first, unless some are to be passed over.
+     */
     private List<Routes.Target> candidates(Followed one, int passedOver) {
-        Route route = one.holders.isEmpty() ? routes.of(one.routeName()) : routes.throughAnyNode(one.routeName());
+        Route route = routes.of(one.routeName());
+        Set<Routes.Target> targets = new LinkedHashSet<>();
+        if (!one.holders.isEmpty()) {
+            targets.addAll(inOrder(routes.throughAnyNode(one.routeName()), passedOver));
+            targets.removeIf(target -> !one.holders.contains(target.node()));
+        }
+        if (targets.isEmpty() || !route.holders.isEmpty()) {
+            targets.addAll(inOrder(route, passedOver));
+        }
+        return List.copyOf(targets);
+    }
+
+    private static List<Routes.Target> inOrder(Route route, int passedOver) {
         List<Routes.Target> targets = new ArrayList<>();
         int first = route.preferred();
         for (int rank = 0; rank < route.targets.size(); rank++) {
             targets.add(route.target(first, (rank + passedOver) % route.targets.size()));
-        }
-        if (targets.stream().anyMatch(target -> one.holders.contains(target.node()))) {
-            targets.removeIf(target -> !one.holders.contains(target.node()));
         }
         return targets;
     }

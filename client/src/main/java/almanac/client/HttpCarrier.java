@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpCarrier implements Carrier {
     private static final long TRIAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int TRIAL_TABLES = 8;
     private static final int MOST_BATCHES = 8;
     private static final int MOST_ATTEMPTS = 5;
     private static final int BATCH_BYTES = 128 << 10;
@@ -38,7 +40,12 @@ final class HttpCarrier implements Carrier {
 
     private final Set<KnownTable> confirming = new HashSet<>();
 
+    /** For the next trial. */
+    private final List<Query> untried = new ArrayList<>();
+
+    private @Nullable Query lastAnswered;
     private boolean hasAnswered;
+    private boolean hasFailed;
     private long triedOutAtNanos = System.nanoTime() - TRIAL_GAP_NANOS;
 
     private static final class Post {
@@ -76,28 +83,43 @@ final class HttpCarrier implements Carrier {
         return rests;
     }
 
-    /** Whether a lookup has had its rows or a final refusal this way, since {@link #forgetAnswers}. */
+    /** Whether a copy has answered a lookup this way, if only by a refusal, since {@link #forgetAnswers}. */
     boolean hasAnswered() {
         return hasAnswered;
+    }
+
+    /** Whether a trial has ever ended without that. */
+    boolean hasFailed() {
+        return hasFailed;
     }
 
     void forgetAnswers() {
         hasAnswered = false;
     }
 
-    /** Now and then, asks for one of its keys only to learn whether this way works. */
+    /** Now and then, asks some of the tables that have been given here for a key, only to learn whether this way works. One may be unwell by itself. */
     void tryOut(Query query) {
+        if (untried.stream().noneMatch(other -> other.table().equals(query.table()))) {
+            if (untried.size() == TRIAL_TABLES) {
+                untried.remove(ThreadLocalRandom.current().nextInt(TRIAL_TABLES));
+            }
+            untried.add(new Query(query.table(), query.keys().subList(0, 1)));
+        }
         long nowNanos = System.nanoTime();
         if (nowNanos - triedOutAtNanos < TRIAL_GAP_NANOS) {
             return;
         }
         triedOutAtNanos = nowNanos;
-        Query trial = new Query(query.table(), query.keys().subList(0, 1));
-        HttpNode node = transport.choose(List.of());
-        ask(call(List.of(trial.fields(0)), options.deadline().toNanos()), node, response -> {
-            if (response != null && !response.foreign()) {
-                noteResult(resultAt(response, 0));
+        List<Query> trials = List.copyOf(untried);
+        untried.clear();
+        Call call = call(
+                trials.stream().map(trial -> trial.fields(0)).toList(),
+                options.deadline().toNanos());
+        ask(call, transport.choose(List.of()), response -> {
+            for (int index = 0; response != null && !response.foreign() && index < trials.size(); index++) {
+                noteResult(trials.get(index), resultAt(response, index));
             }
+            hasFailed |= !hasAnswered;
         });
     }
 
@@ -117,10 +139,18 @@ final class HttpCarrier implements Carrier {
         }
     }
 
-    private void noteResult(JsonTree result) {
-        if (!new Problem(0, result).isPassing()) {
+    /** A node that only passes lookups on may be busy, or find a table unavailable, while no serving node is up. */
+    private void noteResult(Query query, JsonTree result) {
+        Problem problem = new Problem(0, result);
+        if (!problem.isPassing() || Rests.isOverQuota(problem) || Lane.isOfLag(problem)) {
             hasAnswered = true;
+            lastAnswered = query;
             lane.heard();
+        } else if (hasAnswered && problem.isTooMany()) {
+            lane.heard();
+        } else if (hasAnswered && lastAnswered != null) {
+            // In the place of a ping, so that one table's trouble isn't taken for an outage.
+            tryOut(lastAnswered);
         }
     }
 
@@ -289,7 +319,7 @@ final class HttpCarrier implements Carrier {
             PendingLookup lookup = batch.lookups.get(index);
             JsonTree result = resultAt(response, index);
             if (!response.foreign()) {
-                noteResult(result);
+                noteResult(lookup.query, result);
             }
             if (hasRows(result, lookup)) {
                 lane.answered(this, lookup, Rows.of(lookup.query, new LookupReply(result)));

@@ -21,6 +21,8 @@ final class KnownTable {
 
     private static final AtomicLongFieldUpdater<KnownTable> SEEN =
             AtomicLongFieldUpdater.newUpdater(KnownTable.class, "seen");
+    private static final AtomicLongFieldUpdater<KnownTable> SEEN_AT =
+            AtomicLongFieldUpdater.newUpdater(KnownTable.class, "seenAtMillis");
     private static final AtomicLongFieldUpdater<KnownTable> DENIED_AT =
             AtomicLongFieldUpdater.newUpdater(KnownTable.class, "deniedAtNanos");
     private static final AtomicLongFieldUpdater<KnownTable> UNTOLD_AT =
@@ -49,6 +51,8 @@ final class KnownTable {
     volatile @Nullable LocalImage local;
 
     private volatile long seen;
+
+    private volatile long seenAtMillis = LocalClock.NEVER;
 
     /** When a current node last said that there is no such table. */
     private volatile long deniedAtNanos;
@@ -86,8 +90,14 @@ final class KnownTable {
         return seen;
     }
 
+    /** By {@link LocalClock}, a time by which that version had been committed. */
+    long seenAtMillis() {
+        return seenAtMillis;
+    }
+
     void saw(long version) {
         if (version > seen) {
+            SEEN_AT.accumulateAndGet(this, LocalClock.now(), Math::max);
             SEEN.accumulateAndGet(this, version, Math::max);
         }
     }

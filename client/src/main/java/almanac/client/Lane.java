@@ -23,6 +23,9 @@ final class Lane {
 
     private static final long UNWELL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+    /** What a lookup gets that {@link Stalls} lets wait no longer, beyond a round trip. */
+    private static final long MOMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
     static final Problem CLOSED = Problem.noReply("These lookups have been closed.");
     private static final Problem OUTAGE =
             Problem.of(0, "unavailable", "No node answers. Check that the cluster is up.");
@@ -43,6 +46,7 @@ final class Lane {
     private final HttpCarrier http;
     private final Pauses pauses;
     private final OutageWatch outage;
+    private final Stalls stalls;
     private final ResendBudget resends = new ResendBudget();
     private final BatchResults results = new BatchResults();
     private final Problem full;
@@ -67,6 +71,7 @@ final class Lane {
         this.http = new HttpCarrier(this, loop, transport, options);
         this.pauses = new Pauses(loop, this::dispatch);
         this.outage = new OutageWatch(this, loop);
+        this.stalls = new Stalls(loop, this::probe);
         this.arrivals = new Arrivals(options.maxPendingKeys());
         this.takeArrivals = () -> arrivals.takeAll(this::begin);
         this.full = Problem.of(
@@ -126,7 +131,7 @@ final class Lane {
         }
         shares.lookAtOtherLanes();
         for (SubBatch whole : batch.subBatches) {
-            if (!outage.isOut() && shares.hasRoomFor(whole.keys) && links.trySend(whole)) {
+            if (!outage.isOut() && !meetsStall(whole) && shares.hasRoomFor(whole.keys) && links.trySend(whole)) {
                 shares.count(whole.keys);
             } else {
                 whole.takeRest(null).forEach(this::begin);
@@ -139,6 +144,22 @@ final class Lane {
         outage.watch();
     }
 
+    private boolean meetsStall(SubBatch whole) {
+        for (int place = 0; !stalls.isEmpty() && place < whole.size; place++) {
+            int index = whole.index[place];
+            if (stalls.getsOneMoment(whole.batch.queries[index], whole.batch.tables[index])) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private CompletableFuture<Rows> probe(Query query) {
+        Batch.One batch = new Batch.One(query, seen);
+        begin(batch);
+        return batch.result;
+    }
+
     private void begin(PendingLookup lookup) {
         shares.count(lookup.keys);
         Problem unsendable = lookup.lastProblem();
@@ -148,6 +169,12 @@ final class Lane {
             http.tryOut(lookup.query);
             fail(lookup, OUTAGE);
         } else {
+            if (stalls.getsOneMoment(lookup.query, lookup.table)) {
+                loop.schedule(
+                        () -> fail(lookup, Stalls.STALLED),
+                        MOMENT_NANOS + longestRoundTripNanos(),
+                        TimeUnit.NANOSECONDS);
+            }
             admit(lookup);
         }
     }
@@ -174,12 +201,14 @@ final class Lane {
         if (closed) {
             fail(lookup, CLOSED);
         } else if (lookup.ageNanos() > options.deadline().toNanos()) {
-            fail(
-                    lookup,
-                    Objects.requireNonNullElseGet(
-                            lookup.lastProblem(),
-                            () -> Problem.noReply("No copy of " + lookup.query.table() + " answered in "
-                                    + options.deadline().toMillis() + " ms.")));
+            Problem problem = Objects.requireNonNullElseGet(
+                    lookup.lastProblem(),
+                    () -> Problem.noReply("No copy of " + lookup.query.table() + " answered in "
+                            + options.deadline().toMillis() + " ms."));
+            if (outage.isOn() && Stalls.isOfOutage(problem)) {
+                stalls.waitedInVain(lookup.query);
+            }
+            fail(lookup, problem);
         } else {
             goOn(lookup, choose(lookup));
             startTicking();
@@ -197,10 +226,13 @@ final class Lane {
             return;
         }
         PendingLookup.Trouble trouble = lookup.trouble();
+        boolean reachesNodes = openLinks > 0 || lookup.hasAskedAny();
         if (trouble.overQuota != null) {
             fail(lookup, trouble.overQuota);
+        } else if (reachesNodes && stalls.getsOneRound(lookup.query) && Stalls.isOfOutage(trouble.lastProblem)) {
+            fail(lookup, Stalls.STALLED);
         } else if (trouble.lastProblem != null
-                && (openLinks > 0 || lookup.hasAskedAny())
+                && reachesNodes
                 && lookup.ageNanos() > options.longWaitNanos()
                 && !shares.letWait(lookup)) {
             fail(lookup, trouble.lastProblem);
@@ -323,6 +355,7 @@ final class Lane {
             failed(carrier, lookup, problem);
             return;
         }
+        stalls.answered(lookup.query.table());
         if (rows.stale()) {
             avoid(carrier, lookup, UNWELL_NANOS);
         } else if (problem == null && lookup.trouble != null && carrier instanceof Link link) {
@@ -393,6 +426,7 @@ final class Lane {
             stopCountingOn(carrier, lookup);
             return;
         }
+        stalls.answered(lookup.query.table());
         if (problem.stale()) {
             avoid(carrier, lookup, UNWELL_NANOS);
         }
@@ -405,7 +439,7 @@ final class Lane {
         }
     }
 
-    private static boolean isOfLag(@Nullable Problem problem) {
+    static boolean isOfLag(@Nullable Problem problem) {
         return problem != null && problem.code().equals("version_not_reached");
     }
 
@@ -523,10 +557,13 @@ final class Lane {
         return shares.pendingKeys() > 0;
     }
 
-    /** Pings the nodes that it has links to, and opens links to more. */
+    /** Pings the nodes that it has links to, and opens links to more. In an outage no lookup opens any, so those are of all zones. */
     void callNodes() {
         if (!closed) {
             routes.someNearest().forEach(links::to);
+            if (outage.isOut()) {
+                routes.someOfAnyZone().forEach(links::to);
+            }
             links.all().forEach(Link::ping);
             startTicking();
         }
@@ -534,9 +571,12 @@ final class Lane {
 
     /** How long a node that is well may take, beyond the time for a near one. */
     long slowestAnswerNanos() {
-        return openLinks == 0 && http.hasAnswered()
-                ? options.lateNanos()
-                : links.all().stream().mapToLong(Link::roundTripNanos).max().orElse(0);
+        boolean isHttpUntried = !hasHadLink && !http.hasFailed() && routes.hasPlacement();
+        return openLinks == 0 && (http.hasAnswered() || isHttpUntried) ? options.lateNanos() : longestRoundTripNanos();
+    }
+
+    private long longestRoundTripNanos() {
+        return links.all().stream().mapToLong(Link::roundTripNanos).max().orElse(0);
     }
 
     void failAllForOutage() {

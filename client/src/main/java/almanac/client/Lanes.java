@@ -69,6 +69,10 @@ final class Lanes {
         }
     }
 
+    void awaitEnd(long untilNanos) {
+        all.forEach(lane -> lane.loop.awaitEnd(untilNanos));
+    }
+
     void close() {
         Throwable failure = failure();
         if (failure != null) {

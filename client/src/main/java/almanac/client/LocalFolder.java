@@ -15,18 +15,16 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps local tables on the disk, for the next process. The local tables' thread says every few seconds what there is, and a thread of its
- * own writes what has changed. A folder that fails or is another process's costs nothing else, and is tried again.
+ * own writes what has changed. A folder that fails costs nothing else, and is tried again. One that is another process's is only read, until that has let go of it.
  */
 final class LocalFolder {
     private static final long SAVE_MILLIS = 2000;
-
-    /** A clock that was set back further than this can't tell how old the tables are. */
-    private static final long CLOCK_SLACK_MILLIS = 60_000;
 
     /** @param changed since the image that was handed over last, or null if all has */
     private record Saving(
@@ -48,6 +46,11 @@ final class LocalFolder {
     private volatile boolean isClosed;
     private long saveAtMillis = LocalClock.now();
 
+    /** Null unless a part of the folder has yet to be read. Nothing is saved meanwhile, since the new index would lack that part. */
+    private @Nullable FolderReader reader;
+
+    private FolderFiles.@Nullable Names keptNames;
+
     // The rest belongs to the folder's thread.
     private @Nullable Lock lock;
 
@@ -57,7 +60,10 @@ final class LocalFolder {
     /** Those whose files have yet to be deleted for good. */
     private final Set<TableName> erased = new HashSet<>();
 
-    private boolean hasWarned;
+    /** Whether there may be files of an earlier user. */
+    private boolean hasUnusedFiles;
+
+    private volatile boolean hasWarned;
 
     /** With a null folder it does nothing. */
     LocalFolder(LocalTables owner, @Nullable Path folder, String token) {
@@ -66,14 +72,55 @@ final class LocalFolder {
         this.token = token;
     }
 
-    /** Gives the local tables what the folder has of this token, before either thread has started. It deletes the rest. */
+    /** Gives the local tables what the folder has of this token, before either thread has started. Unless another uses the folder, it deletes the rest. */
     void restore() {
-        attempt(() -> {
-            FolderFiles files = takeLock();
-            if (files != null) {
-                keepOnly(restore(files, files.readIndex()));
-            }
-        });
+        if (folder == null) {
+            return;
+        }
+        attempt(this::takeLock);
+        FolderReader first = new FolderReader(owner, new FolderFiles(folder, token));
+        reader = first;
+        readRest();
+        if (lock != null && reader == null) {
+            // Negative, since a crash may have left a torn end, behind which nothing may be added.
+            first.versions.forEach((table, version) -> versions.put(table, -version));
+            attempt(this::deleteUnused);
+        }
+    }
+
+    private void readRest() {
+        FolderReader unfinished = reader;
+        if (unfinished != null) {
+            attempt(() -> {
+                if (!owner.hasHeardOfIdentity()) {
+                    unfinished.readRest();
+                }
+                reader = null;
+            });
+        }
+    }
+
+    /** For before the tables are erased because their token has ended. The next one may want the same. */
+    void keepNames() {
+        keptNames = names();
+    }
+
+    void letNamesGo() {
+        keptNames = null;
+    }
+
+    private FolderFiles.Names names() {
+        return keptNames != null
+                ? keptNames
+                : new FolderFiles.Names(
+                        owner.byName.values().stream()
+                                .filter(table -> table.image != null || (table.isKnownToExist && table.isWanted))
+                                .map(table -> table.table)
+                                .toList(),
+                        owner.tenants.values().stream()
+                                .filter(tenant -> tenant.listing != null)
+                                .map(tenant -> tenant.tenant)
+                                .toList());
     }
 
     void start() {
@@ -119,7 +166,8 @@ final class LocalFolder {
             return false;
         }
         owner.identity = null;
-        attempt(() -> keepOnly(Set.of()));
+        versions.clear();
+        attempt(this::deleteUnused);
         attempt(this::unlock);
         return true;
     }
@@ -138,47 +186,14 @@ final class LocalFolder {
         return !isLast && !owner.loop.isBroken();
     }
 
-    private Set<Path> restore(FolderFiles files, FolderFiles.@Nullable Index index) {
-        Set<Path> used = new HashSet<>();
-        long toWall = LocalClock.toWall();
-        if (index == null || index.tokenExpiresAtMillis() - toWall <= LocalClock.now()) {
-            return used;
-        }
-        owner.identity = index.identity();
-        owner.tokenExpiresAtMillis = index.tokenExpiresAtMillis() - toWall;
-        for (FolderFiles.SavedTable table : index.tables()) {
-            LocalImage image = isWithinLease(table.asOfMillis() - toWall)
-                    ? files.readTable(table, index.identity(), owner.room.freeBytes())
-                    : null;
-            if (image != null) {
-                LocalShape shape = owner.shared(image.shape);
-                owner.tableOf(table.name())
-                        .restore(
-                                new LocalImage(image.version, shape, image.seed, image.segments, image.segmentBytes()),
-                                Math.min(LocalClock.now(), table.asOfMillis() - toWall));
-                used.add(files.fileOf(table.name()));
-                // Negative, since a crash may have left a torn end, behind which nothing may be added.
-                versions.put(table.name(), -image.version);
-            }
-        }
-        for (FolderFiles.SavedTenant listed : index.tenants()) {
-            if (isWithinLease(listed.asOfMillis() - toWall)) {
-                LocalTenant tenant = owner.tenantOf(listed.name());
-                tenant.listing = listed.listing();
-                tenant.currentAsOfMillis = Math.min(LocalClock.now(), listed.asOfMillis() - toWall);
-            }
-        }
-        return used;
-    }
-
-    private boolean isWithinLease(long asOfMillis) {
-        long ageMillis = LocalClock.now() - asOfMillis;
-        return ageMillis >= -CLOCK_SLACK_MILLIS && ageMillis <= owner.leaseMillis;
-    }
-
     private void save() {
+        boolean wasReading = reader != null;
+        readRest();
         String identity = owner.identity;
-        if (folder == null || identity == null) {
+        if (wasReading && reader == null && identity == null) {
+            onOwnThread(this::deleteUnused);
+        }
+        if (folder == null || identity == null || reader != null) {
             return;
         }
         long toWall = LocalClock.toWall();
@@ -202,18 +217,17 @@ final class LocalFolder {
         FolderFiles.Index index =
                 new FolderFiles.Index(identity, owner.tokenExpiresAtMillis + toWall, new ArrayList<>(), tenants);
         Queue<Saving> left = new ArrayDeque<>(tables);
+        FolderFiles.Names names = names();
         isSaving = true;
         onOwnThread(() -> {
-            attempt(() -> write(index, left));
+            attempt(() -> write(index, names, left));
             isSaving = false;
         });
     }
 
     /** Lets go of each image once it is written. */
-    private void write(FolderFiles.Index index, Queue<Saving> tables) throws IOException {
-        if (lock == null && takeLock() != null) {
-            keepOnly(Set.of());
-        }
+    private void write(FolderFiles.Index index, FolderFiles.Names names, Queue<Saving> tables) throws IOException {
+        takeLock();
         Lock held = lock;
         if (held == null) {
             return;
@@ -234,7 +248,10 @@ final class LocalFolder {
                 failure = e;
             }
         }
-        held.files().writeIndex(index);
+        if (hasUnusedFiles) {
+            attempt(this::deleteUnused);
+        }
+        held.files().writeIndex(index, names);
         if (failure != null) {
             throw failure;
         }
@@ -245,7 +262,7 @@ final class LocalFolder {
         Long last = versions.remove(name);
         long version = saving.image().version;
         FolderFiles.Changes changed = saving.changed();
-        if (last != null && changed != null && Math.abs(last) == version) {
+        if (last != null && changed != null && Math.abs(last) == version && Files.exists(files.fileOf(name))) {
             versions.put(name, last);
             return true;
         }
@@ -289,17 +306,18 @@ final class LocalFolder {
         }
     }
 
-    /** Null if there is no folder, or another has it. */
-    private @Nullable FolderFiles takeLock() throws IOException {
-        if (folder == null) {
-            return null;
+    /** Leaves {@link #lock} null if another has the folder. */
+    private void takeLock() throws IOException {
+        if (lock != null && !lock.taken().holds()) {
+            unlock();
         }
-        Path real = Files.createDirectories(folder).toRealPath();
-        FolderFiles files = new FolderFiles(real, token);
-        FolderLock taken = new FolderLock(real);
-        Lock held = new Lock(real, taken, files);
-        lock = taken.tryTake() ? held : null;
-        return lock == null ? null : files;
+        if (lock == null && folder != null) {
+            Path real = Files.createDirectories(folder).toRealPath();
+            Lock wanted = new Lock(real, new FolderLock(real), new FolderFiles(real, token));
+            lock = wanted.taken().tryTake() ? wanted : null;
+            versions.clear();
+            hasUnusedFiles = true;
+        }
     }
 
     private void unlock() throws IOException {
@@ -311,10 +329,11 @@ final class LocalFolder {
     }
 
     /** Of its own files. The folder may have others. */
-    private void keepOnly(Set<Path> used) throws IOException {
+    private void deleteUnused() throws IOException {
         if (lock == null) {
             return;
         }
+        Set<Path> used = versions.keySet().stream().map(lock.files()::fileOf).collect(Collectors.toSet());
         try (Stream<Path> all = Files.list(lock.folder())) {
             for (Path file : all.toList()) {
                 String name = file.getFileName().toString();
@@ -325,6 +344,7 @@ final class LocalFolder {
             }
         }
         lock.files().syncNames();
+        hasUnusedFiles = false;
     }
 
     private interface Work {

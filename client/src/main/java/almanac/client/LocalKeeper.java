@@ -58,6 +58,10 @@ final class LocalKeeper {
         return kept;
     }
 
+    void noteEnricher() {
+        tables.servesEnricher = true;
+    }
+
     boolean isBroken() {
         return tables.loop.isBroken();
     }
@@ -74,6 +78,7 @@ final class LocalKeeper {
         }
         Throwable failure = Objects.requireNonNull(tables.loop.failure());
         LocalTables next = new LocalTables(transport, routes, options, ownsKnownTables);
+        next.servesEnricher = tables.servesEnricher;
         tables = next;
         next.loop.guard(() -> {
             next.start();

@@ -262,14 +262,17 @@ final class LocalLookups {
 
     /** Null unless the tenant's list shows that there is no such table. */
     private @Nullable Rows missingTable(Query query, @Nullable KnownTable known, long nowMillis, Network expected) {
-        if (query.minVersion() != 0 || (known != null && known.seen() > 0)) {
+        LocalTenant tenant = keeper.tables().tenants.get(query.table().tenant());
+        // A list that is older than a version which the client has seen may lack the table because that is new. Its
+        // time is read first.
+        if (query.minVersion() != 0
+                || tenant == null
+                || (known != null && known.seenAtMillis() >= tenant.currentAsOfMillis)) {
             return null;
         }
-        LocalTenant tenant = keeper.tables().tenants.get(query.table().tenant());
-        boolean isFresh = tenant != null && tenant.isFresh(nowMillis);
-        LocalTenant.Listing listing = tenant == null || !tenant.isWanted ? null : tenant.listing;
-        if (tenant == null
-                || listing == null
+        boolean isFresh = tenant.isFresh(nowMillis);
+        LocalTenant.Listing listing = tenant.isWanted ? tenant.listing : null;
+        if (listing == null
                 || !listing.isComplete()
                 || listing.tables().contains(query.table().table())) {
             return null;

@@ -46,6 +46,9 @@ final class LocalTable extends Followed {
     /** Whether nodes refuse it whatever room there is, as when it is over their limit. */
     boolean isRefused;
 
+    /** Whether the folder names it, and no node has refused it since. */
+    boolean isKnownToExist;
+
     /** The newest version that the client had seen when a node last said that there is no such table. */
     long missingAtSeen;
 

@@ -57,6 +57,9 @@ final class LocalTables {
 
     volatile long tokenExpiresAtMillis = LocalClock.FOREVER;
 
+    /** If so, the drop of a table has its tenant's list followed, since an outage may come before the next event that needs it. */
+    volatile boolean servesEnricher;
+
     /** The cluster and its line of history, once they are known. */
     @Nullable
     String identity;
@@ -225,6 +228,21 @@ final class LocalTables {
         return tenants.computeIfAbsent(name, unused -> new LocalTenant(this, name));
     }
 
+    /** Fetches what an earlier client had, as far as this one's token allows. */
+    void fetchAgain(FolderFiles.Names names) {
+        for (TableName name : names.tables()) {
+            LocalTable table = tableOf(name);
+            table.isKnownToExist = true;
+            table.score = Math.max(table.score, 1);
+        }
+        names.tenants().forEach(tenant -> list(tenant, /* lacksTable= */ true));
+    }
+
+    /** Whether a node has taken the token or refused it, and so the folder has nothing more to give. */
+    boolean hasHeardOfIdentity() {
+        return heardOfIdentity.getCount() == 0;
+    }
+
     LocalShape shared(LocalShape shape) {
         if (shapes.size() == MOST_SHAPES) {
             shapes.clear();
@@ -284,6 +302,10 @@ final class LocalTables {
             table.score = 0;
             table.notBeforeMillis = LocalClock.now() + (mayComeBack ? MISSING_MILLIS : ASK_AGAIN_MILLIS);
             table.missingAtSeen = mayComeBack ? seenVersion(table.table) : -1;
+            table.isKnownToExist = false;
+            if (mayComeBack && servesEnricher) {
+                list(table.table.tenant(), /* lacksTable= */ true);
+            }
         }
     }
 
@@ -308,6 +330,7 @@ final class LocalTables {
             eraseAll();
         }
         heardOfIdentity.countDown();
+        folder.letNamesGo();
         identity = nodesIdentity;
         tokenExpiresAtMillis = expiresAtMillis;
         return isForeign;
@@ -325,6 +348,7 @@ final class LocalTables {
     /** Of the token, whoever met it. */
     void noteRefusal(Problem problem) {
         if (problem.code().equals("unauthorized")) {
+            folder.keepNames();
             links.closeAll();
             eraseAll();
             heardOfIdentity.countDown();
@@ -425,6 +449,7 @@ final class LocalTables {
             noteRefusal(refusal);
         }
         if (nowMillis > tokenExpiresAtMillis && room.usedBytes() > 0) {
+            folder.keepNames();
             eraseAll();
         }
         reviewIfDue();
@@ -502,6 +527,8 @@ final class LocalTables {
     private boolean isCandidate(LocalTable table) {
         return table.image != null
                 || (!table.isRefused
-                        && (isPreferred(table) || seenVersion(table.table) > Math.max(0, table.missingAtSeen)));
+                        && (table.isKnownToExist
+                                || isPreferred(table)
+                                || seenVersion(table.table) > Math.max(0, table.missingAtSeen)));
     }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ public final class Lookups implements AutoCloseable {
 
     /** While an error lasts, what it has broken is replaced only once in so many ticks. */
     private static final long TICKS_BETWEEN_RENEWALS = 1000 / Deadlines.TICK_MILLIS;
+
+    /** A callback may be waiting for the thread that closes. */
+    private static final long CLOSING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     final Deadlines deadlines;
 
@@ -141,6 +145,9 @@ public final class Lookups implements AutoCloseable {
 
     /** A stage that looks up through this, with its options. {@link Almanac#enricher} gives one that has local tables by default. */
     public <E> Enricher<E> enricher(EnrichmentPlan<E> plan) {
+        if (local != null) {
+            local.keeper.noteEnricher();
+        }
         return new Enricher<>(this, seen, plan);
     }
 
@@ -206,10 +213,14 @@ public final class Lookups implements AutoCloseable {
         return lanes.anyMatch(Lane::isInOutage);
     }
 
-    <T> T await(CompletableFuture<T> result) {
-        if (Thread.currentThread().equals(watchdog)
+    private boolean isInCallback() {
+        return Thread.currentThread().equals(watchdog)
                 || lanes.anyMatch(lane -> lane.loop.inEventLoop())
-                || (local != null && local.keeper.tables().loop.inEventLoop())) {
+                || (local != null && local.keeper.tables().loop.inEventLoop());
+    }
+
+    <T> T await(CompletableFuture<T> result) {
+        if (isInCallback()) {
             throw new IllegalStateException("A lookup's callback can't wait for another lookup. Use getAsync.");
         }
         try {
@@ -279,7 +290,10 @@ public final class Lookups implements AutoCloseable {
                 .log(System.Logger.Level.WARNING, "The lookups' threads met a failure, and start anew", failure);
     }
 
-    /** Closes the connections. Lookups that are still unanswered fail. */
+    /**
+     * Closes the connections. Lookups that are still unanswered fail. Unless a callback calls it, it waits up to 10 s for its threads to end,
+     * so that a container may close their class loader next.
+     */
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {
@@ -291,6 +305,19 @@ public final class Lookups implements AutoCloseable {
             synchronized (renewing) {
                 lanes.close();
             }
+            if (!isInCallback()) {
+                awaitThreads(System.nanoTime() + CLOSING_NANOS);
+            }
         }
+    }
+
+    private void awaitThreads(long untilNanos) {
+        lanes.awaitEnd(untilNanos);
+        if (local != null) {
+            local.keeper.tables().loop.awaitEnd(untilNanos);
+        }
+        routes.awaitEnd(untilNanos);
+        LockSupport.unpark(watchdog);
+        Waits.forEnd(watchdog, untilNanos);
     }
 }

@@ -22,6 +22,7 @@ final class Loop extends SingleThreadIoEventLoop {
     private final Set<SocketChannel> sockets = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Throwable failure;
     private volatile boolean isRunning;
+    private volatile @Nullable Thread thread;
 
     Loop(String name) {
         super(null, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
@@ -74,6 +75,7 @@ final class Loop extends SingleThreadIoEventLoop {
 
     @Override
     protected void run() {
+        thread = Thread.currentThread();
         isRunning = true;
         try {
             super.run();
@@ -100,6 +102,15 @@ final class Loop extends SingleThreadIoEventLoop {
     /** The tasks that it has in hand still run. */
     void stop() {
         var unused = shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+
+    /** For one that has been stopped. Netty calls it terminated while its thread still runs, so that is waited for too. */
+    void awaitEnd(long untilNanos) {
+        Waits.uninterrupted(() -> awaitTermination(untilNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+        Thread own = thread;
+        if (own != null) {
+            Waits.forEnd(own, untilNanos);
+        }
     }
 
     /** Ends a broken one, and its connections. Returns whether its state is now free for the caller's thread. */

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ final class Routes implements AutoCloseable {
     /** Whether an error has left some routes with the nodes as they were before. */
     private boolean isHalfLearnt;
 
+    private volatile boolean hasPlacement;
     private volatile boolean isClosed;
 
     Routes(Almanac almanac, SeenVersions seen, @Nullable String zone) {
@@ -126,12 +128,22 @@ final class Routes implements AutoCloseable {
     /** A few serving nodes at random, of the client's zone if it has any. */
     List<Target> someNearest() {
         Set<String> near = nearNodes;
+        return some(target -> near.isEmpty() || near.contains(target.node()));
+    }
+
+    List<Target> someOfAnyZone() {
+        return some(any -> true);
+    }
+
+    private List<Target> some(Predicate<Target> isWanted) {
         List<Target> targets = new ArrayList<>(copies.values());
         Collections.shuffle(targets);
-        return targets.stream()
-                .filter(target -> near.isEmpty() || near.contains(target.node()))
-                .limit(FIRST_TARGETS)
-                .toList();
+        return targets.stream().filter(isWanted).limit(FIRST_TARGETS).toList();
+    }
+
+    /** Whether a node has ever sent it, and so could be reached over HTTP. */
+    boolean hasPlacement() {
+        return hasPlacement;
     }
 
     /** Has the table's placement fetched soon. */
@@ -187,6 +199,7 @@ final class Routes implements AutoCloseable {
         refreshedAtNanos = System.nanoTime();
         List<TableName> asked = List.copyOf(doubts);
         Placement placement = almanac.placementSince(revision);
+        hasPlacement = true;
         learnNodes(placement.nodesOnSideOf(zone));
         Map<TableName, List<String>> changed = placement.tables();
         if (revision == 0) {
@@ -286,6 +299,11 @@ final class Routes implements AutoCloseable {
         int near = ordered.size();
         ordered.addAll(byNearness.getOrDefault(false, List.of()));
         return new Route(holders, List.copyOf(ordered), near);
+    }
+
+    /** For after {@link #close}. */
+    void awaitEnd(long untilNanos) {
+        Waits.forEnd(thread, untilNanos);
     }
 
     @Override

@@ -2,6 +2,7 @@ package almanac.client;
 
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,14 @@ final class Waits {
         if (wasInterrupted) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** @param untilNanos when to give up, by {@link System#nanoTime} */
+    static void forEnd(Thread thread, long untilNanos) {
+        uninterrupted(() -> {
+            TimeUnit.NANOSECONDS.timedJoin(thread, untilNanos - System.nanoTime());
+            return null;
+        });
     }
 
     /**

@@ -2,7 +2,6 @@ package almanac.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +10,6 @@ import org.junit.jupiter.api.Test;
 class ClosingTest extends FakeCluster {
     /** A container closes the client's class loader next, so a thread that is still at work can load no more. */
     @Test
-    @KnownBug("user4-6")
     void closeReturnsOnlyOnceTheThreadOfLookupsHasEnded() {
         lookups = almanac.openLookups(PATIENT);
         CompletableFuture<Thread> atWork = new CompletableFuture<>();

@@ -164,7 +164,9 @@ class EnricherTest extends FakeCluster {
         FolderFiles files = new FolderFiles(folder, "secret");
         files.writeTable(PRICES, "cluster", ImageBuilder.ofWhole(shape, 0).build(1, shape), null, () -> true);
         var saved = new FolderFiles.SavedTable(PRICES, 1, System.currentTimeMillis());
-        files.writeIndex(new FolderFiles.Index("cluster", LocalClock.FOREVER, List.of(saved), List.of()));
+        files.writeIndex(
+                new FolderFiles.Index("cluster", LocalClock.FOREVER, List.of(saved), List.of()),
+                FolderFiles.Names.NONE);
     }
 
     private Enricher<Event> enricher(EnrichmentPlan<Event> plan) {

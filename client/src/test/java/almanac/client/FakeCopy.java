@@ -46,6 +46,9 @@ final class FakeCopy implements AutoCloseable {
     volatile boolean stale;
     volatile String error = "";
 
+    /** The copy that it sends followers to, or its own id to take them on in silence. Null to greet none. */
+    volatile String holders;
+
     private final ServerSocket server;
     private final List<Socket> connections = new CopyOnWriteArrayList<>();
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -234,7 +237,13 @@ final class FakeCopy implements AutoCloseable {
                 || List.of("ANYORDER", "PING", "TIMEOUTMS").contains(words.get(0))) {
             return "+OK\r\n";
         } else if (words.get(0).equals("FOLLOWINFO")) {
-            return "-UNAVAILABLE * It has no map yet.\r\n";
+            return holders == null
+                    ? "-UNAVAILABLE * It has no map yet.\r\n"
+                    : "*5\r\n$4\r\ninfo\r\n$1\r\nc\r\n$1\r\nl\r\n:0\r\n:-1\r\n";
+        } else if (words.get(0).equals("FOLLOW")) {
+            return holders.equals(id)
+                    ? "+OK\r\n"
+                    : "-UNAVAILABLE " + words.get(1) + " holders=" + holders + " Not here.\r\n";
         } else if (!words.get(0).equals("LOOKUP")) {
             return "-UNAUTHORIZED no\r\n";
         }

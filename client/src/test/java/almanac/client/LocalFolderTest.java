@@ -3,26 +3,29 @@ package almanac.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.client.FakeHttpNode.Answer;
-import almanac.reference.KnownBug;
-import almanac.reference.Soon;
 import java.io.File;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The folder of local tables, beside other users of it and nodes that can't be followed. */
 class LocalFolderTest extends FakeCluster {
     @TempDir
     Path folder;
+
+    @TempDir
+    Path elsewhere;
 
     private volatile Answer ofLookups = Answer.error(503, "unavailable");
 
@@ -45,22 +48,23 @@ class LocalFolderTest extends FakeCluster {
     }
 
     @Test
-    @KnownBug("user4-2")
-    void folderThatIsInUseAtTheStartIsReadOnceItIsFree() throws Exception {
+    void folderThatIsInUseAtTheStartIsReadAllTheSame() throws Exception {
         savedBeforeAnOutage();
         LookupOptions options = LookupOptions.LOCAL.withLocalFolder(folder);
         try (Almanac ending = Almanac.connect(http.url().toString(), "secret")) {
             ending.openLookups(options);
             lookups = almanac.openLookups(options);
+            assertThat(lookups.localStats().tables()).containsExactly(PRICES);
         }
+        lookups.close();
 
-        Soon.holds(Duration.ofSeconds(5), () -> !lookups.localStats().tables().isEmpty());
-
-        assertThat(lookups.localStats().tables()).containsExactly(PRICES);
+        lookups = almanac.openLookups(options);
+        assertThat(lookups.localStats().tables())
+                .as("once it has taken the folder over")
+                .containsExactly(PRICES);
     }
 
     @Test
-    @KnownBug("java4-7")
     void fileThatIsDeletedUnderARunningClientIsWrittenAgain() throws IOException {
         Path file = savedBeforeAnOutage().fileOf(PRICES);
         lookups = almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder));
@@ -71,6 +75,37 @@ class LocalFolderTest extends FakeCluster {
         assertThat(file).exists();
     }
 
+    @Test
+    void folderThatIsDeletedWholeIsMadeAndLockedAgain() throws IOException {
+        Path file = savedBeforeAnOutage().fileOf(PRICES);
+        lookups = almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder));
+
+        // In one step, since the client may be saving.
+        Files.move(folder, elsewhere.resolve("deleted"));
+        lookups.close();
+
+        assertThat(List.of(file, folder.resolve("almanac-lock"))).allMatch(Files::exists);
+        lookups = almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder));
+        assertThat(lookups.localStats().tables()).containsExactly(PRICES);
+    }
+
+    /** A link to itself stands for an error such as too many open files. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @EnabledOnOs(OS.LINUX)
+    void fileThatCannotBeOpenedForAWhileIsKeptAndReadLater(boolean isIndex) throws IOException {
+        Path table = savedBeforeAnOutage().fileOf(PRICES);
+        Path file = isIndex ? folder.resolve(FolderFiles.INDEX) : table;
+        Path aside = Files.move(file, elsewhere.resolve("aside"));
+        Files.createSymbolicLink(file, file);
+        almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder)).close();
+        lookups = almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder));
+
+        Files.move(aside, file, StandardCopyOption.ATOMIC_MOVE);
+
+        await(() -> lookups.localStats().tables().contains(PRICES));
+    }
+
     private FolderFiles savedBeforeAnOutage() throws IOException {
         for (FakeCopy copy : copies) {
             copy.kill();
@@ -79,7 +114,9 @@ class LocalFolderTest extends FakeCluster {
         LocalShape shape = LocalShape.of(List.of("key", "node"), Match.EXACT, List.of(0));
         files.writeTable(PRICES, "cluster", ImageBuilder.ofWhole(shape, 0).build(1, shape), null, () -> true);
         var saved = new FolderFiles.SavedTable(PRICES, 1, System.currentTimeMillis());
-        files.writeIndex(new FolderFiles.Index("cluster", LocalClock.FOREVER, List.of(saved), List.of()));
+        files.writeIndex(
+                new FolderFiles.Index("cluster", LocalClock.FOREVER, List.of(saved), List.of()),
+                FolderFiles.Names.NONE);
         return files;
     }
 

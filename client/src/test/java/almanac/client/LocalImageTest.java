@@ -107,7 +107,7 @@ class LocalImageTest {
         }
     }
 
-    private static LocalImage read(FolderFiles files, long version) {
+    private static LocalImage read(FolderFiles files, long version) throws IOException {
         return files.readTable(new FolderFiles.SavedTable(TABLE, version, 0), "cluster", Long.MAX_VALUE);
     }
 

@@ -3,26 +3,27 @@ package almanac.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.client.FakeHttpNode.Answer;
-import almanac.reference.KnownBug;
 import almanac.reference.Soon;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** A client with local tables asks for others, while only some of the cluster answers it. */
 class PartialOutagesTest extends FakeCluster {
     private static final LookupOptions LOCAL = LookupOptions.LOCAL.withThreads(1);
 
-    private volatile Answer ofLookups = Answer.error(503, "unavailable");
+    private volatile Function<String, Answer> ofLookups = body -> Answer.error(503, "unavailable");
 
     @Override
     Answer answer(FakeHttpNode.Request request) {
-        return request.target().equals("/v1/lookup") ? ofLookups : super.answer(request);
+        return request.target().equals("/v1/lookup") ? ofLookups.apply(request.body()) : super.answer(request);
     }
 
     @Test
-    @KnownBug("user4-1")
     void onlyTheFirstLookupThatNoNodeCanAnswerWaitsForItsDeadline() {
         Duration deadline = Duration.ofSeconds(1);
         copies.forEach(copy -> copy.error = "UNAVAILABLE");
@@ -32,23 +33,87 @@ class PartialOutagesTest extends FakeCluster {
         assertThat(timeOfARefusal()).as("the next lookup's wait").isLessThan(deadline);
     }
 
+    @Test
+    void stallOfOneTenantLeavesTheOthersTheirRetriesAndEndsByItself() {
+        copies.forEach(copy -> copy.error = "UNAVAILABLE");
+        lookups = almanac.openLookups(LOCAL.withDeadline(Duration.ofMillis(300)));
+        awaitStall("ghost/t");
+
+        assertThat(problemOf("acme/prices")).isNotEqualTo(Stalls.STALLED);
+
+        copies.forEach(copy -> copy.error = "");
+        await(() -> problemOf("ghost/t") == null);
+    }
+
+    /** As when the pointer service is frozen, and events name ever new tenants. */
+    @Test
+    void onceTwoTenantsHaveStalledNoUnknownTableIsWaitedFor() {
+        for (FakeCopy copy : copies) {
+            List.of("a/t", "b/t", "c/t").forEach(table -> copy.waitsByTable.put(table, new CompletableFuture<>()));
+        }
+        lookups = almanac.openLookups(LOCAL.withDeadline(Duration.ofMillis(300)));
+        awaitStall("a/t");
+        awaitStall("b/t");
+
+        assertThat(problemOf("c/t")).matches(problem -> problem.equals(Stalls.STALLED) || isOfSilence(problem));
+        await(() -> problemOf("acme/prices") == null);
+    }
+
+    private void awaitStall(String table) {
+        await(() -> Stalls.STALLED.equals(problemOf(table)));
+    }
+
+    private Problem problemOf(String table) {
+        return lookups.getAll(List.of(query(table, "k"))).get(0).problem();
+    }
+
+    private static boolean isOfSilence(Problem problem) {
+        return problem.message().startsWith("No node answers");
+    }
+
+    @Test
+    void tableThatIsUnavailableOverHttpFailsNoOther() throws Exception {
+        killCopies();
+        ofLookups = body -> Answer.ok(JsonTree.parse(body)
+                .required("lookups")
+                .valueStream()
+                .map(query -> query.toString().contains("unwell")
+                        ? "{'error':{'code':'unavailable','message':'No copy.'}}"
+                        : "{'version':1,'stale':false,'rows':[null]}")
+                .collect(Collectors.joining(",", "{'results':[", "]}")));
+        lookups = almanac.openLookups(LOCAL.withDeadline(Duration.ofMillis(500)));
+
+        await(() -> lookups.getAll(List.of(query("acme/unwell", "k"), query("k")))
+                .get(1)
+                .failure()
+                .isEmpty());
+    }
+
+    @Test
+    void firstLookupOfAClientThatReachesOnlyHttpIsAnswered() throws Exception {
+        killCopies();
+        ofLookups = body -> Answer.ok("{'results':[{'version':1,'stale':false,'rows':[null]}]}");
+        lookups = almanac.openLookups(LOCAL.withDeadline(Duration.ofMinutes(1)));
+
+        assertThat(ask().failure()).isEmpty();
+    }
+
     /** Not of one that was cut short since this process stood still, and took that for an outage. */
     private Duration timeOfARefusal() {
         while (true) {
             await(() -> !lookups.isInOutage());
             long startNanos = System.nanoTime();
-            if (!ask().problem().message().startsWith("No node answers")) {
+            if (!isOfSilence(ask().problem())) {
                 return Duration.ofNanos(System.nanoTime() - startNanos);
             }
         }
     }
 
     @Test
-    @KnownBug("test-clients-1")
     void refusalForAQuotaOverHttpIsNoOutage() throws Exception {
         killCopies();
         Problem overQuota = Problem.of(429, "too_many_requests", "It is past its keys_per_second of 1.");
-        ofLookups = Answer.ok("{'results':[" + overQuota.json() + "]}");
+        ofLookups = body -> Answer.ok("{'results':[" + overQuota.json() + "]}");
         lookups = almanac.openLookups(LOCAL);
         await(() -> ask().failure().isPresent()
                 && http.requests.stream().anyMatch(request -> request.target().equals("/v1/lookup")));
@@ -60,7 +125,6 @@ class PartialOutagesTest extends FakeCluster {
 
     /** In several rounds, since a link that was being opened just as the outage began would end it by chance. */
     @Test
-    @KnownBug("test-clients-2")
     void outageEndsOnceANodeOfAnotherZoneIsBack() throws Exception {
         copies.get(0).kill();
         lookups = almanac.openLookups(LOCAL.withZone("a"));
@@ -72,6 +136,20 @@ class PartialOutagesTest extends FakeCluster {
             killCopies();
             await(() -> ask().failure().isPresent() && lookups.isInOutage());
         }
+    }
+
+    @Test
+    void tableThatWasSentToANodeIsFollowedAtItsLaterCopyOnceThatNodeIsDead() throws IOException {
+        placement.put("acme/prices", List.of("a"));
+        copies.forEach(copy -> copy.holders = "c");
+        lookups = almanac.openLookups(LOCAL);
+        await(() -> ask().failure().isEmpty() && copies.get(2).commands.contains("FOLLOW"));
+
+        copies.get(0).holders = "a";
+        copies.get(0).commands.clear();
+        copies.get(2).kill();
+
+        await(() -> copies.get(0).commands.contains("FOLLOW"));
     }
 
     private void killCopies() throws IOException {

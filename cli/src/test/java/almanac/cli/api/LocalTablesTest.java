@@ -14,6 +14,7 @@ import almanac.cli.Installation;
 import almanac.client.Almanac;
 import almanac.client.ColumnChange;
 import almanac.client.Csv;
+import almanac.client.EnrichmentPlan;
 import almanac.client.Key;
 import almanac.client.LookupOptions;
 import almanac.client.Lookups;
@@ -24,7 +25,6 @@ import almanac.client.Table;
 import almanac.client.TableName;
 import almanac.client.Token;
 import almanac.client.UploadOptions;
-import almanac.reference.KnownBug;
 import almanac.reference.Soon;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
@@ -50,6 +50,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client's local tables, while the cluster is up. */
 class LocalTablesTest extends ApiContract {
@@ -241,7 +243,6 @@ class LocalTablesTest extends ApiContract {
     }
 
     @Test
-    @KnownBug("user4-5")
     void droppedTableIsKnownToBeMissing() throws Exception {
         Lookups lookups = client(http.token()).openLookups(LOCAL);
         lookups.keepLocal(tenantName).join();
@@ -258,6 +259,41 @@ class LocalTablesTest extends ApiContract {
                         () -> ask(lookups, prices.name(), "a").local()))
                 .as("the client says so itself")
                 .isTrue();
+    }
+
+    @Test
+    void enricherLearnsOfADropWithoutAnEventAndFindsItsOwnNewTableAtOnce() throws Exception {
+        Almanac own = client(http.token());
+        Lookups lookups = own.openLookups(LOCAL);
+        lookups.enricher(EnrichmentPlan.<String>byTenant(_ -> tenantName).lookUp("prices", key -> key));
+        awaitLocal(lookups, prices.name(), 1, "a");
+
+        prices.drop();
+        Installation.await("the client says so itself", () -> {
+            Rows rows = ask(lookups, prices.name(), "a");
+            return rows.local() && codeOf(rows).equals("table_not_found");
+        });
+        own.table(prices.name()).replace(Csv.of("sku,name\na,Again\n"));
+
+        assertThat(ask(lookups, prices.name(), "a").value(0, "name")).isEqualTo("Again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newTokenFetchesTheFoldersTablesBeforeAnyLookup(boolean isRevokedFirst, @TempDir Path folder) throws Exception {
+        Token old = writer.createToken(tenantName, Token.Access.READ);
+        try (Lookups first = client(old.secret()).openLookups(LOCAL.withLocalFolder(folder))) {
+            awaitLocal(first, prices.name(), 1, "a");
+            if (isRevokedFirst) {
+                writer.revokeToken(tenantName, old.id());
+                Installation.await(
+                        "its rows have left", () -> first.localStats().tables().isEmpty());
+            }
+        }
+
+        Lookups next = client(http.token()).openLookups(LOCAL.withLocalFolder(folder));
+
+        Installation.await("the table is here", () -> next.localStats().tables().contains(prices.name()));
     }
 
     @Test
