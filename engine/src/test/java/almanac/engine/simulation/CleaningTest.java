@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import almanac.engine.clean.StoredMaps;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
@@ -80,7 +81,7 @@ class CleaningTest {
 
             assertThat(pointer(scene).snapshot().checksum())
                     .isEqualTo(atRest.snapshot().checksum());
-            assertThat(scene.cluster.objects.names("")).isEmpty();
+            assertThat(scene.cluster.objects.names("")).singleElement().asString().startsWith(StoredMaps.PREFIX);
             assertThat(scene.replace("", file(1, "2")).version()).isEqualTo(3);
             assertThat(scene.rows()).containsExactly("k0,2");
             scene.settle();
