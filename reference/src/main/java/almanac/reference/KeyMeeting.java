@@ -164,14 +164,21 @@ final class KeyMeeting {
         if (source.isDeletion() && !later.isEmpty()) {
             held.clear();
         }
-        later.forEach((name, place) -> held.put(name, Place.written(place.value(), place.version(), inFile(name))));
+        later.forEach((name, place) -> held.put(
+                name,
+                Objects.requireNonNullElse(
+                        metIn(source, name), Place.written(place.value(), place.version(), inFile(name)))));
         // A patch of no cells is an edit too, but takes nothing from a deletion.
         boolean isLater = source.isDeletion() ? !later.isEmpty() || replaced : before.editedAt() > incoming.base();
         // Only a patch leaves in force a deletion that comes back, and so stays whole.
         boolean overFile = emptied || replaced && source.row() == null;
         // A later deletion repeats the one that comes back, unless a put or a clear came between them.
-        Deletion repeated = before.deletion().since() > incoming.base() ? Deletion.NONE : source.deletion();
-        Deletion ofLater = repeated.saved(fileRow == null || before.deletion().ofNothing());
+        long since = before.deletion().since();
+        Deletion repeated =
+                since > Math.max(incoming.base(), source.deletion().since()) ? Deletion.NONE : source.deletion();
+        Deletion ofLater = repeated.saved(fileRow == null
+                || before.deletion().ofNothing()
+                || (metIn(source, Place.ROW) != null && repeated.ofNothing()));
         Edited after = (isLater ? before : source)
                 .over(
                         held.isEmpty() ? fileRow : orWhole(overFile ? fileRow : source.row()),
@@ -181,6 +188,13 @@ final class KeyMeeting {
                         isLater ? ofLater : source.deletion());
         countChanged(Count.OVERWRITTEN, earlier, after);
         return after;
+    }
+
+    /** What an undo's merges have made of a later edit, or null. */
+    private @Nullable Place metIn(Edited source, String name) {
+        Place met = source.met().get(name);
+        Place place = later.get(name);
+        return met != null && place != null && met.version() == place.version() ? met : null;
     }
 
     /** A held row with nothing beneath it stays whole. */

@@ -35,6 +35,7 @@ public final class LateUndo {
     }
 
     private final long undone;
+    private final Map<String, Edited> earlier;
     private final List<Later> uploads;
 
     private final Predicate<String> isMerged;
@@ -51,6 +52,7 @@ public final class LateUndo {
      */
     public LateUndo(long undone, Map<String, Edited> earlier, List<Later> uploads, Map<String, Edited> now) {
         this.undone = undone;
+        this.earlier = earlier;
         this.uploads = uploads;
 
         isMerged = key -> uploads.stream().anyMatch(upload -> upload.names(key));
@@ -98,23 +100,43 @@ public final class LateUndo {
     }
 
     /**
-     * The earlier edits that come back, once they have met the merges. In a column that it lacked, a merge has the cell beneath it.
+     * The earlier edits that come back, once they have met the merges, and the {@link LaterPlaces}. In a column that it lacked, a merge
+     * has the cell beneath it.
      *
      * @param file the one that comes back, without the merges
+     * @param erased the rows that a purge had taken out of it
      */
-    public Map<String, Edited> returning(Incoming.Rows file, Collection<String> columns) {
+    public Map<String, Edited> returning(Incoming.Rows file, Incoming.Rows erased, Collection<String> columns) {
         Map<String, Edited> edits = returning;
+        Map<String, LaterPlaces> later = new HashMap<>();
         Map<String, @Nullable Map<String, String>> merged = new HashMap<>();
         for (Later upload : uploads) {
             Merges rows = upload.rows();
+            Incoming sent = upload.meeting().incoming();
             for (String key : rows.byKey().keySet()) {
                 merged.put(key, rows.rowOver(key, merged.containsKey(key) ? merged.get(key) : file.row(key), columns));
+                Edited now = present.get(key);
+                if (now != null) {
+                    Edited before = upload.before().getOrDefault(key, Edited.not(null));
+                    Map<String, String> row = file.row(key);
+                    later.computeIfAbsent(
+                                    key,
+                                    _ -> new LaterPlaces(
+                                            undone,
+                                            earlier.getOrDefault(key, Edited.not(null)),
+                                            now,
+                                            row,
+                                            row != null ? row : erased.row(key),
+                                            before))
+                            .meet(before, merged.get(key), sent);
+                }
             }
-            Incoming sent = upload.meeting().incoming();
             edits = new Meeting(edits, new Incoming(columns, merged::get, sent.base(), sent.way()), upload::names)
                     .edits();
         }
-        return edits;
+        Map<String, Edited> all = new TreeMap<>(edits);
+        later.forEach((key, places) -> all.put(key, places.over(all.getOrDefault(key, Edited.not(merged.get(key))))));
+        return all;
     }
 
     /**

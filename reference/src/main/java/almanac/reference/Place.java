@@ -102,6 +102,11 @@ public record Place(
                 : this;
     }
 
+    Place notSettledBy(@Nullable String other) {
+        return new Place(
+                value, version, previous, before, agreedMillis, clashes, agreed, with(former, other), remembers);
+    }
+
     /** After the upload that it raced. */
     Place outrun(@Nullable String inFile, Upload upload) {
         return has(inFile) ? meet(inFile, upload) : written(value, version, inFile);

@@ -236,7 +236,8 @@ final class Merge {
                     .map(later -> new LateUndo.Later(later.saved(), later.before(), later.meeting(), renames()))
                     .toList();
             LateUndo undo = new LateUndo(base, model.edits(source()), since, edits);
-            Incoming.Way back = new Incoming.Restore(undo.returning(model.file(source())::row, file.columns()));
+            Incoming.Way back =
+                    new Incoming.Restore(undo.returning(model.file(source())::row, _ -> null, file.columns()));
             return new Meeting(
                     undo.present(model.file(source())::row), new Incoming(file.columns(), file::row, base, back));
         }

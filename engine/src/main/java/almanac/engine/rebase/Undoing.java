@@ -17,6 +17,7 @@ import almanac.format.rule.Notes;
 import almanac.format.rule.Replay;
 import almanac.format.rule.Terms;
 import almanac.format.rule.Trace;
+import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Standing;
 import almanac.format.snapshot.Table;
@@ -135,18 +136,21 @@ final class Undoing {
         return all;
     }
 
-    /** The edits that come back meet the merges, whose last rows are given. Returns the {@link UnsureKeys} among them. */
+    /** The edits that come back, and the later ones, meet the merges, whose last rows are given. Returns the {@link UnsureKeys}. */
     List<String> meet(SomeKeys named, List<byte @Nullable []> merged) {
+        Base base = named.table().base();
         Values all = named.find(Run.layers(Overlaid.beneath(replacement.carried(), overlaid.carried())));
-        int[] positions = IntStream.range(0, merged.size()).filter(all::has).toArray();
+        Values held = named.find(Run.layers(named.table().snapshot().edits()));
+        Values heldNotes = named.find(Run.layers(base.notes()));
+        IntPredicate isEdited = index -> all.has(index) || held.has(index) || heldNotes.has(index);
+        int[] positions = IntStream.range(0, merged.size()).filter(isEdited).toArray();
         if (positions.length == 0) {
             return List.of();
         }
-        SomeKeys keys = named.where(all::has);
+        SomeKeys keys = named.where(isEdited);
         // With those of a merge that is undone, since an edit's first end counts.
         List<Trace> traces = keys.tracesAfter(terms.base() - 1);
         Values notes = keys.find(Run.layers(Overlaid.beneath(replacement.notes(), overlaid.notes())));
-        Values held = keys.find(Run.layers(keys.table().snapshot().edits()));
         List<byte @Nullable []> rows = keys.rowsIn(fileWithoutMerges());
         Replay replay = new Replay(replacement.columns(), replacement.presumed(), terms, columns, unfit::lackedBy);
         Map<Key, Replay.State> soFar = resumable(keys, traces, replay);
@@ -154,17 +158,20 @@ final class Undoing {
         List<Integer> unfinished = new ArrayList<>();
         node.compute(() -> {
             for (int index = 0; index < positions.length; index++) {
-                Replay.State restored = new Replay.State(
-                        requireNonNull(all.get(positions[index])),
-                        notes.get(index),
-                        Row.decode(rows.get(index), sources.length));
-                Value stored = held.get(index);
-                Entry now = stored == null ? Entry.clear(0, tableCells) : stored.entry(tableCells, null);
+                int position = positions[index];
+                Replay.State restored = stateOf(all.get(position), notes.get(index), rows.get(index));
+                Value stored = held.get(position);
+                Replay.Present present = new Replay.Present(
+                        stored == null ? Entry.clear(0, tableCells) : stored.entry(tableCells, null),
+                        heldNotes.get(position),
+                        base.presumed(),
+                        traces.get(index),
+                        Row.decode(merged.get(position), sources.length));
                 Replay.State resumed = soFar.get(keys.list().get(index));
                 replays.add(
                         resumed == null
-                                ? replay.begin(restored, traces.get(index), now)
-                                : replay.resume(resumed, overlaid.through(), traces.get(index), now));
+                                ? replay.begin(restored, present)
+                                : replay.resume(restored, resumed, overlaid.through(), present));
                 if (replays.getLast().awaited() != null) {
                     unfinished.add(index);
                 }
@@ -178,8 +185,10 @@ final class Undoing {
                 if (replays.get(index).isUnsure()) {
                     unsure.add(keys.list().get(index).text());
                 }
-                Replay.State left = replays.get(index).result(Row.decode(merged.get(positions[index]), sources.length));
-                out.entries.add(keys.list().get(index), left.entry());
+                Replay.State left = replays.get(index).result();
+                if (all.has(positions[index])) {
+                    out.entries.add(keys.list().get(index), left.entry());
+                }
                 out.notes.add(keys.list().get(index), requireNonNull(left.notes()));
             }
             return unsure;
@@ -196,11 +205,14 @@ final class Undoing {
         return IntStream.range(0, rows.size())
                 .boxed()
                 .collect(Collectors.toMap(
-                        keys.list()::get,
-                        index -> new Replay.State(
-                                requireNonNull(entries.get(index)),
-                                notes.get(index),
-                                Row.decode(rows.get(index), sources.length))));
+                        keys.list()::get, index -> stateOf(entries.get(index), notes.get(index), rows.get(index))));
+    }
+
+    private Replay.State stateOf(@Nullable Value entry, @Nullable Value notes, byte @Nullable [] row) {
+        return new Replay.State(
+                entry != null ? entry : Entry.clear(0, sources.length).encode(),
+                notes,
+                Row.decode(row, sources.length));
     }
 
     private void meetPieces(SomeKeys keys, Key key, Replay.OfKey replay) {

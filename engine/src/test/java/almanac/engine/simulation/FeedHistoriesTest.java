@@ -340,11 +340,15 @@ class FeedHistoriesTest {
         private void setGates(double maxRemovedPercent, ColumnRules rules) {
             EditPolicy policy = new EditPolicy(null, null, null, maxRemovedPercent, rules, null, null, null);
             Caller caller = new Caller("admin", "gates " + dice.below(1 << 30));
+            int step = scene.ledger.lastStep();
             try {
                 scene.call(engine -> engine.tables().configure(TABLE, caller, null, null, policy));
             } catch (AlmanacException e) {
-                // Its column may have gone meanwhile.
                 assertThat(e.code()).isEqualTo(ErrorCode.UNKNOWN_COLUMN);
+                assertThat(scene.ledger.since(step))
+                        .as("the tables since, of which one lacks the rule's column")
+                        .anyMatch(then ->
+                                !then.columns().containsAll(rules.byColumn().keySet()));
             }
         }
 

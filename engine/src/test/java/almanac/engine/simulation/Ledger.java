@@ -404,7 +404,7 @@ final class Ledger {
                 verdict.must().add(ErrorCode.CONFLICT);
             }
             table = table.with(undo.present(sent.file()::get));
-            incoming = incoming.with(undo.returning(sent.file()::get, incoming.columns()));
+            incoming = incoming.with(undo.returning(sent.file()::get, sent.erased()::get, incoming.columns()));
         }
         if (ask.isMerge()) {
             table = meanwhile.withoutKeysEmptiedBeforeAReplace(table);

@@ -8,12 +8,19 @@ import almanac.engine.protocol.UploadResult;
 import almanac.reference.KnownBug;
 import almanac.reference.Seeds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A table whose wrong upload is undone equals a twin that never got it. That takes no model of the undo. */
 class UndoneTwinsTest {
@@ -84,7 +91,6 @@ class UndoneTwinsTest {
     }
 
     @Test
-    @KnownBug("undo-forgets-clashes")
     void undoKeepsTheClashThatAMergeGaveToALaterEdit() {
         Scene.small(scene -> {
             scene.replace("", "id,a", "k,12", "other,right");
@@ -96,6 +102,102 @@ class UndoneTwinsTest {
 
             assertThat(new ScriptedTable(scene).clashing()).containsExactly("k");
         });
+    }
+
+    @Test
+    void undoKeepsALaterDeletionFromSettlingOnceTwoMergesHaveHadItsKey() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,12", "other,right");
+            new ScriptedTable(scene).setSettleHours(0);
+            UploadResult wrong = scene.replace("", "id,a", "k,12", "other,wrong");
+            scene.delete("k");
+            Stream.of("k,13", "k,14").forEach(row -> scene.replace(MERGE, "id,a", row));
+
+            scene.undo(wrong);
+
+            Stream.of("k,,1", "k,,1", "k,15,0").forEach(row -> scene.replace(FEED, "id,a,gone", row));
+            assertThat(scene.rows()).containsExactly("other,right");
+        });
+    }
+
+    /** The file that comes back has 12, which must not settle the edit, though a new value does. */
+    @ParameterizedTest
+    @CsvSource({"1, 12, 9", "1, 13, 13", "2, 12, 9", "2, 13, 13", "3, 12, 9", "3, 13, 13"})
+    void undoKeepsTheAgreementOfAMergeThatEchoedALaterEdit(int steps, String next, String expected) {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,12");
+            UploadResult wrong = scene.replace("", "id,a", "k,1200");
+            scene.patch("k", "a=9");
+            scene.replace(MERGE, "id,a", "k,9");
+            if (steps > 1) {
+                scene.patch("k", "a=9");
+            }
+            if (steps > 2) {
+                scene.replace(MERGE, "id,a", "k,9");
+            }
+
+            scene.undo(wrong);
+
+            if (steps == 2) {
+                scene.replace(MERGE, "id,a", "k,9");
+            }
+            scene.replace(MERGE, "id,a", "k," + next);
+            assertThat(scene.rows()).containsExactly("k," + expected);
+        });
+    }
+
+    @Test
+    void laterEditsHaveTheClashesThatTheMergesAloneWouldHaveGivenThem() {
+        Seeds.fixed(0, 3).andFresh(2).play(seed -> {
+            List<String[]> merges = new ArrayList<>();
+            List<Object> undone = playWithLaterEdits(seed, true, merges);
+            assertThat(undone).isEqualTo(playWithLaterEdits(seed, false, merges));
+        });
+    }
+
+    /** {@code merges} are those that commit during the undo. No merge has an edit's value, so that none ends. Most repeat a file's row, so that not all clash. */
+    private static List<Object> playWithLaterEdits(long seed, boolean undoes, List<String[]> merges) {
+        List<Object> seen = new ArrayList<>();
+        Scene.largeForADay(scene -> {
+            Dice dice = new Dice(seed);
+            scene.replace("", file(_ -> "1,1"));
+            UploadResult wrong = undoes ? scene.replace("", file(_ -> "3,3")) : null;
+            Map<String, String> fed = keys().collect(Collectors.toMap(key -> key, _ -> dice.oneOf("1,", "3,")));
+            List<String> unedited = new ArrayList<>(dice.shuffled(keys().toList()));
+            // Column b varies, so that the logs grow long.
+            IntFunction<String[]> feed = merge -> file(key -> fed.get(key) + (4 + merge % 2));
+            for (int merge = 0; merge < 40; merge++) {
+                for (int edits = merge == 0 ? KEYS / 2 : merge % 2; edits > 0 && !unedited.isEmpty(); edits--) {
+                    String key = unedited.removeLast();
+                    dice.<Runnable>oneOf(
+                                    () -> scene.patch(key, "a=2"),
+                                    () -> scene.patch(key, "a=2"),
+                                    () -> scene.delete(key))
+                            .run();
+                }
+                if (dice.chance(0.2)) {
+                    fed.put("k" + dice.below(KEYS), "5,");
+                }
+                scene.replace(MERGE, feed.apply(merge));
+            }
+            if (undoes) {
+                CompletableFuture<Long> undo = scene.outside.spawn(() -> scene.undo(wrong));
+                for (int merge = 0; merge < 40 && !undo.isDone(); merge++) {
+                    sendUnlessOvertaken(scene, MERGE, Arrays.copyOf(feed.apply(merge), 5), merges);
+                }
+                scene.outside.await(undo);
+            } else {
+                merges.forEach(lines -> scene.replace(MERGE, lines));
+            }
+            seen.add(scene.rows());
+            seen.add(new ScriptedTable(scene).clashing());
+        });
+        return seen;
+    }
+
+    private static String[] file(UnaryOperator<String> cells) {
+        return Stream.concat(Stream.of("id,a,b"), keys().map(key -> key + "," + cells.apply(key)))
+                .toArray(String[]::new);
     }
 
     @Test
@@ -124,10 +226,7 @@ class UndoneTwinsTest {
         dice.<Consumer<Consumer<Scene>>>oneOf(Scene::small, Scene::aged, Scene::largeForADay)
                 .accept(scene -> {
                     ScriptedTable table = new ScriptedTable(scene);
-                    scene.replace(
-                            "",
-                            Stream.concat(Stream.of("id,a,b"), keys().map(key -> key + ",1,1"))
-                                    .toArray(String[]::new));
+                    scene.replace("", file(_ -> "1,1"));
                     table.setSettleHours(dice.oneOf(0, 12));
                     keys().forEach(key -> edit(scene, dice, key));
                     merge(scene, dice);
@@ -154,16 +253,10 @@ class UndoneTwinsTest {
         List<Object> seen = new ArrayList<>();
         Scene.largeForADay(scene -> {
             Dice dice = new Dice(seed);
-            scene.replace(
-                    "",
-                    Stream.concat(Stream.of("id,a,b"), keys().map(key -> key + ",1,1"))
-                            .toArray(String[]::new));
+            scene.replace("", file(_ -> "1,1"));
             keys().forEach(key -> edit(scene, dice, key));
             if (merges.isEmpty()) {
-                UploadResult wrong = scene.replace(
-                        dice.oneOf("", MERGE),
-                        Stream.concat(Stream.of("id,a,b"), keys().map(key -> key + ",2,2"))
-                                .toArray(String[]::new));
+                UploadResult wrong = scene.replace(dice.oneOf("", MERGE), file(_ -> "2,2"));
                 IntStream.range(0, 40).forEach(_ -> feed(scene, dice, KEYS, merges));
                 CompletableFuture<Long> undo = scene.outside.spawn(() -> scene.undo(wrong));
                 for (int merge = 0; merge < 40 && !undo.isDone(); merge++) {
@@ -187,8 +280,12 @@ class UndoneTwinsTest {
                                 .map(key -> key + "," + (dice.chance(0.04) ? 2 : dice.oneOf(1, 3)) + ","
                                         + dice.oneOf(1, 3, 4) + (dice.chance(0.05) ? ",1" : ",0")))
                 .toArray(String[]::new);
+        sendUnlessOvertaken(scene, FEED, lines, committed);
+    }
+
+    private static void sendUnlessOvertaken(Scene scene, String query, String[] lines, List<String[]> committed) {
         try {
-            scene.replace(FEED, lines);
+            scene.replace(query, lines);
             committed.add(lines);
         } catch (AlmanacException overtaken) {
             assertThat(overtaken.code()).isEqualTo(ErrorCode.CONFLICT);

@@ -132,16 +132,21 @@ public final class Notes {
 
         /** Who may still settle the edit, once another sender's file has clashed with it. */
         Agreed interrupted() {
-            if (!agrees() || before == null) {
-                return agreedBy;
+            return agrees() ? addedTo(agreedBy) : agreedBy;
+        }
+
+        /** Those senders, for whom its value from before is no third one. */
+        Agreed addedTo(Agreed senders) {
+            if (before == null) {
+                return senders;
             }
             if (!beforeIsErased) {
-                return agreedBy.interrupted(Fingerprints.asNumber(before, beforeSpan));
+                return senders.interrupted(Fingerprints.asNumber(before, beforeSpan));
             }
             // Any value may be the one that an early purge left no fingerprint of, so none is a third one.
             return Span.length(beforeSpan) == 0
                     ? Agreed.NOBODY
-                    : agreedBy.interrupted(Fingerprints.storedAsNumber(before, beforeSpan));
+                    : senders.interrupted(Fingerprints.storedAsNumber(before, beforeSpan));
         }
 
         boolean isBlank() {
@@ -304,6 +309,18 @@ public final class Notes {
             byte[] unknown = Fingerprints.ofUnknownRow(notes.length + ROW);
             erasedRow.moveTo(Layer.Kind.BASE, unknown, 0, unknown.length);
         }
+    }
+
+    /** How many uploads have had the key against a deletion, and those that it repeats. */
+    int uploadsAgainst(Entry deletion) {
+        return deletedAt > 0 && deletedAt >= deletion.rowVersion() ? uploadsWithKey : 0;
+    }
+
+    /** For whatever version of the place. */
+    @Nullable
+    Note exceptOfDeletion(int place) {
+        long version = notes[place - ROW].version;
+        return version == deletedAt ? null : of(place, version);
     }
 
     /** Null if none is stored for that version of the place. */

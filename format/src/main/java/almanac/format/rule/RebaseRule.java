@@ -188,7 +188,11 @@ public final class RebaseRule {
 
     /** Whether a restore writes {@link #notes} over those that it brings back, since they would let a deletion settle. */
     public boolean outranksRestoredNotes() {
-        return terms.earlier() == Terms.Earlier.GIVE_WAY && notesDeletion && keyWasAbsent && freshHasKey();
+        return terms.earlier() == Terms.Earlier.GIVE_WAY
+                && notesDeletion
+                && keyWasAbsent
+                && freshHasKey()
+                && knownToRestored.deletedAt != now.version;
     }
 
     /** The key's notes after a restore. They may be empty. */
@@ -421,8 +425,7 @@ public final class RebaseRule {
             return 0;
         }
         Entry returning = restored.toValue().entry(sources.length, fresh.toRow(sources.length));
-        long since = now.toEntry().deletionOver(returning, terms.base()).rowVersion();
-        return knownToRestored.deletedAt >= since ? knownToRestored.uploadsWithKey : 0;
+        return knownToRestored.uploadsAgainst(now.toEntry().deletionOver(returning, terms.base()));
     }
 
     /** A file that comes back still counts as having the rows that a purge took out of it. */

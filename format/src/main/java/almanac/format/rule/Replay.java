@@ -19,6 +19,19 @@ public final class Replay {
     public record State(
             Value entry, @Nullable Value notes, @Nullable Row row) {}
 
+    /**
+     * A key as the table has it.
+     *
+     * @param entry in the table's columns, as are its notes
+     * @param merged its row since the last merge, in the columns that come back
+     */
+    public record Present(
+            Entry entry,
+            @Nullable Value notes,
+            Presumptions presumed,
+            Trace trace,
+            @Nullable Row merged) {}
+
     private final Columns columns;
     private final Presumptions presumed;
     private final long undone;
@@ -50,12 +63,13 @@ public final class Replay {
         cellIds = columns.cellIds();
     }
 
-    /**
-     * @param restored the key just before the undone upload
-     * @param now its entry in the table, in the table's columns
-     */
-    public OfKey begin(State restored, Trace trace, Entry now) {
-        return new OfKey(changed(restored, entry -> trace.leftOf(entry, undone, now)), undone, trace, now);
+    /** @param restored the key just before the undone upload */
+    public OfKey begin(State restored, Present present) {
+        return new OfKey(
+                changed(restored, entry -> present.trace.leftOf(entry, undone, present.entry)),
+                undone,
+                present,
+                new LaterNotes(restored, restored.notes, present, sources, undone));
     }
 
     /**
@@ -71,8 +85,8 @@ public final class Replay {
     }
 
     /** Goes on from what {@linkplain #canResume such a replay} left. */
-    public OfKey resume(State soFar, long through, Trace trace, Entry now) {
-        return new OfKey(soFar, through, trace, now);
+    public OfKey resume(State restored, State soFar, long through, Present present) {
+        return new OfKey(soFar, through, present, new LaterNotes(restored, soFar.notes, present, sources, undone));
     }
 
     /** One key's replay, which stops for each piece of its log. One thread at a time. */
@@ -80,47 +94,70 @@ public final class Replay {
         private final long after;
         private final Trace trace;
         private final Entry now;
+        private final @Nullable Row merged;
+        private final LaterNotes later;
         private final Deque<MergeLog.Step> steps;
         private State state;
         private MergeLog.@Nullable Merge last;
 
-        private OfKey(State state, long after, Trace trace, Entry now) {
+        /** Has the key's first merge, while a resumed replay needs to know which that is. */
+        private MergeLog.@Nullable Piece first;
+
+        private OfKey(State state, long after, Present present, LaterNotes later) {
             this.state = state;
             this.after = after;
-            this.trace = trace;
-            this.now = now;
+            this.trace = present.trace;
+            this.now = present.entry;
+            this.merged = present.merged;
+            this.later = later;
             steps = new ArrayDeque<>(trace.log().unbrokenAfter(after));
-            advance();
+            if (after > undone) {
+                goOnFromFirstOf(trace);
+            } else {
+                advance();
+            }
+        }
+
+        private void goOnFromFirstOf(Trace some) {
+            MergeLog.Step step = some.log().unbrokenAfter(undone).getFirst();
+            first = step instanceof MergeLog.Piece piece && later.hasAnyBefore(piece.version()) ? piece : null;
+            if (first == null) {
+                later.firstMergeIs(step.version());
+                advance();
+            }
         }
 
         /** The piece that it must {@link #take} to go on, or null at the end. */
         public MergeLog.@Nullable Piece awaited() {
-            return (MergeLog.Piece) steps.peek();
+            return first != null ? first : (MergeLog.Piece) steps.peek();
         }
 
         private void advance() {
             while (steps.peek() instanceof MergeLog.Merge merge) {
                 steps.remove();
-                state = meet(state, rowOf(merge, state.row), merge.terms());
+                Row row = rowOf(merge, state.row);
+                later.meet(merge, state.row, row, Replay.this);
+                state = meet(state, row, merge.terms());
                 last = merge;
             }
         }
 
         public void take(Trace piece) {
+            if (first != null) {
+                goOnFromFirstOf(piece);
+                return;
+            }
             steps.remove();
             piece.log().unbrokenAfter(after).reversed().forEach(steps::addFirst);
             advance();
         }
 
-        /**
-         * At the end. From a gap in the log on, what the merges ended stays so, and the rest meets only their last row.
-         *
-         * @param merged the key's row since the last merge
-         */
-        public State result(@Nullable Row merged) {
-            return isAtGap()
+        /** At the end. From a gap in the log on, what the merges ended stays so, and the rest meets only their last row. */
+        public State result() {
+            State left = isAtGap()
                     ? meet(changed(state, entry -> trace.withoutEnded(entry, undone, last, now)), merged, standing())
                     : state;
+            return new State(left.entry, later.over(left, isAtGap()), left.row);
         }
 
         /** At the end. Whether edits are left at a gap, so that the {@link #result} may not be what the merges would have made of them. */
@@ -153,7 +190,7 @@ public final class Replay {
         return ids.isEmpty() ? row : row.withCellsOf(beneath, cell -> ids.contains(cellIds.get(cell)));
     }
 
-    private State meet(State state, @Nullable Row row, Terms terms) {
+    State meet(State state, @Nullable Row row, Terms terms) {
         RebaseRule rule = new RebaseRule(columns, columns, /* carriesOn= */ true, terms, presumed, presumed);
         ValueAt none = new ValueAt();
         rule.meet(ValueAt.of(state.entry), ValueAt.of(state.notes), at(state.row), at(row), none, none);

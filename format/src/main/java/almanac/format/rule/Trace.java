@@ -276,7 +276,7 @@ public record Trace(long mergedAt, List<Ended> ended, MergeLog log) {
     }
 
     /** The version of the edit that holds a place, or 0. */
-    private static long heldSince(Entry entry, int place) {
+    static long heldSince(Entry entry, int place) {
         return place != Notes.ROW
                 ? entry.cellVersions()[place]
                 : entry.presence() == Presence.FREE ? 0 : entry.rowEditedAt();

@@ -102,10 +102,10 @@ class ReplayTest {
     @Test
     void undoIsUnsureOfAnEditOnlyIfItMetAMergeOfAnEarlierRelease() {
         merge("13", "", true);
-        assertThat(replayed().isUnsure()).isFalse();
+        assertThat(replayed(null).isUnsure()).isFalse();
 
         trace = stored(new Value(Layer.Kind.INSERTS, SETTLED_BY_OLD_MERGE), version);
-        assertThat(replayed().isUnsure()).isTrue();
+        assertThat(replayed(null).isUnsure()).isTrue();
     }
 
     private void merge(String price, String note, boolean settles) {
@@ -122,14 +122,16 @@ class ReplayTest {
 
     private String priceAfterUndo(String lastPrice) {
         Row last = Row.of(List.of(lastPrice, ""));
-        return replayed().result(last).entry().entry(2, last).over(last).texts().getFirst();
+        return replayed(last).result().entry().entry(2, last).over(last).texts().getFirst();
     }
 
-    private Replay.OfKey replayed() {
+    private Replay.OfKey replayed(Row merged) {
         Entry patched = Entry.clear(0, 2).patch(2, Map.of(0, "9".getBytes(UTF_8)));
         Columns columns = Columns.of(new Schema(List.of("id", "price", "note"), 0));
         Replay.OfKey replay = new Replay(columns, Presumptions.NONE, terms(UNDONE), columns, _ -> List.of())
-                .begin(new Replay.State(patched.encode(), null, Row.of(List.of("12", ""))), trace, Entry.clear(0, 2));
+                .begin(
+                        new Replay.State(patched.encode(), null, Row.of(List.of("12", ""))),
+                        new Replay.Present(Entry.clear(0, 2), null, Presumptions.NONE, trace, merged));
         while (replay.awaited() != null) {
             replay.take(stored(pieces.get(replay.awaited().version()), version));
         }
