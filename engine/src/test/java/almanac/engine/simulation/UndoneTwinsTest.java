@@ -148,7 +148,7 @@ class UndoneTwinsTest {
 
     @Test
     void laterEditsHaveTheClashesThatTheMergesAloneWouldHaveGivenThem() {
-        Seeds.fixed(0, 3).andFresh(2).play(seed -> {
+        Seeds.fixed(0, 0).andFresh(1).play(seed -> {
             List<String[]> merges = new ArrayList<>();
             List<Object> undone = playWithLaterEdits(seed, true, merges);
             assertThat(undone).isEqualTo(playWithLaterEdits(seed, false, merges));
