@@ -93,8 +93,9 @@ class LoneRequestsTest {
         LocalCluster nodes = withSmallBudgets(folder);
         try {
             nodes.up();
+            // The serving node's window for edits stays at its narrowest.
+            tableOfOneLargeRow(admin(nodes, "commit-1"), "acme");
             Http admin = admin(nodes, "serve-1");
-            tableOfOneLargeRow(admin, "acme");
 
             assertAll(
                     () -> pipelineOutlastsAFullShare(nodes.config().node("serve-1"), readToken(admin, "acme")),
@@ -141,15 +142,23 @@ class LoneRequestsTest {
                         .formatted(count, key))
                 .collect(joining(",", "{'edits':[", "]}"));
         Installation.signal("-STOP", nodes.process("commit-1").orElseThrow());
-        String many = edits.apply(5000).replace('\'', '"');
-        try (Wire first = Wire.request(admin, "POST /v1/edits", "Content-Length: " + many.length())) {
-            first.send(many);
-            // By then it fills the window.
+        String many = edits.apply(100).replace('\'', '"');
+        List<Wire> earlier = new ArrayList<>();
+        try {
+            while (earlier.size() < 10) {
+                earlier.add(Wire.request(admin, "POST /v1/edits", "Content-Length: " + many.length())
+                        .send(many));
+            }
+            // By then they fill the window.
             Thread.sleep(1000);
 
             Http.Reply late = admin.with("Almanac-Timeout-Ms", "3000").post("/v1/edits", edits.apply(1));
 
             assertThat(late.ok().at("/results/0/status").asInt()).isEqualTo(503);
+        } finally {
+            for (Wire wire : earlier) {
+                wire.close();
+            }
         }
     }
 

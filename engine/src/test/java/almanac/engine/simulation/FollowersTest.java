@@ -49,12 +49,10 @@ class FollowersTest {
             scene.replace("", file(10, "old"));
             scene.outside.sleep(500);
             Machine node = scene.cluster.machine("serve-1");
-            Listener greedy = new Listener(scene.auditor, scene.cluster.world);
-            greedy.connect(node, admin(node));
+            Listener greedy = connected(scene, node);
             IntStream.range(0, 3000).forEach(tenant -> greedy.follow("stranger-" + tenant + "/*"));
             greedy.follow(NAME);
-            Listener modest = new Listener(scene.auditor, scene.cluster.world);
-            modest.connect(node, admin(node));
+            Listener modest = connected(scene, node);
 
             modest.follow(NAME);
 
@@ -70,8 +68,7 @@ class FollowersTest {
             scene.replace("", file(10, "old"));
             scene.outside.sleep(500);
             Machine node = scene.cluster.machine("serve-1");
-            Listener enricher = new Listener(scene.auditor, scene.cluster.world);
-            enricher.connect(node, admin(node));
+            Listener enricher = connected(scene, node);
             IntStream.range(0, 3000).forEach(tenant -> enricher.follow("stranger-" + tenant + "/*"));
 
             enricher.follow(NAME);
@@ -112,12 +109,10 @@ class FollowersTest {
             scene.outside.sleep(500);
             Machine node = scene.cluster.machine("serve-1");
             scene.network.holdRequests(starting("barrier"));
-            Listener waiting = new Listener(scene.auditor, scene.cluster.world);
-            waiting.connect(node, admin(node));
+            Listener waiting = connected(scene, node);
             IntStream.range(0, 100).forEach(name -> waiting.follow("other/none-" + name));
             scene.outside.sleep(10);
-            Listener modest = new Listener(scene.auditor, scene.cluster.world);
-            modest.connect(node, admin(node));
+            Listener modest = connected(scene, node);
 
             modest.follow(NAME);
 
@@ -239,8 +234,7 @@ class FollowersTest {
         Scene.nightly(scene -> {
             scene.replace("", file(1000, "old"));
             Machine node = scene.cluster.machine("serve-1");
-            Listener follower = new Listener(scene.auditor, scene.cluster.world);
-            follower.connect(node, admin(node));
+            Listener follower = connected(scene, node);
             follower.follow(NAME);
             follower.read(20);
             scene.outside.sleep(1000);
@@ -404,8 +398,7 @@ class FollowersTest {
                     .filter(machine -> !holders.contains(machine.id))
                     .findAny()
                     .orElseThrow();
-            Listener follower = new Listener(scene.auditor, scene.cluster.world);
-            follower.connect(node, admin(node));
+            Listener follower = connected(scene, node);
             follower.follow("acme/*");
             scene.cluster.within(1000, "it has the list", () -> follower.listed.equals(List.of("prices")));
 
@@ -477,6 +470,12 @@ class FollowersTest {
         follower.connect(machine, admin(machine));
         follower.follow(NAME);
         awaitCurrent(scene, follower);
+    }
+
+    private static Listener connected(Scene scene, Machine node) {
+        Listener follower = new Listener(scene.auditor, scene.cluster.world);
+        follower.connect(node, admin(node));
+        return follower;
     }
 
     private static Grant admin(Machine machine) {
