@@ -1,6 +1,6 @@
 # What each route and job holds at once
 
-Names: the suspected crashes; invariant 9
+Names: what-each-job-holds; the suspected crashes; invariant 9
 State: open for the gaps at the end, of which the first has a test. The rest is fixed
 
 A model went through the routes and background jobs for work that is bounded by its bytes as sent or stored, and not by what they become in memory. *Tried* means on a cluster with a builder of 512 MB and other nodes
