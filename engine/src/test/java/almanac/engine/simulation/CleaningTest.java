@@ -1,12 +1,12 @@
 package almanac.engine.simulation;
 
-import almanac.engine.clean.StoredMaps;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Pointer;
+import almanac.engine.clean.StoredMaps;
 import almanac.engine.history.History;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
@@ -81,7 +81,10 @@ class CleaningTest {
 
             assertThat(pointer(scene).snapshot().checksum())
                     .isEqualTo(atRest.snapshot().checksum());
-            assertThat(scene.cluster.objects.names("")).singleElement().asString().startsWith(StoredMaps.PREFIX);
+            assertThat(scene.cluster.objects.names(""))
+                    .singleElement()
+                    .asString()
+                    .startsWith(StoredMaps.PREFIX);
             assertThat(scene.replace("", file(1, "2")).version()).isEqualTo(3);
             assertThat(scene.rows()).containsExactly("k0,2");
             scene.settle();

@@ -132,6 +132,15 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
                         < majority(mostAdvanced().voters());
     }
 
+    /** Whether so many of those voters have no log that they could have committed swaps alone. */
+    boolean lacksAMajorityOf(List<String> voters) {
+        long holders = present().stream()
+                .filter(member ->
+                        voters.contains(member.id()) && member.position().isAfter(Position.NONE))
+                .count();
+        return voters.size() - holders >= majority(voters);
+    }
+
     /** Whether a cold start would have to wait for a member that is away. */
     boolean barsColdStart() {
         return !absent().isEmpty() && !isForced();

@@ -57,7 +57,8 @@ final class EraGuard implements NodeIdentity.Member {
     }
 
     /** The first image of the era that would follow that log. Empty if it may not begin, or not yet. */
-    Optional<Image> nextEra(Image log, Membership members, boolean forced, boolean mayLoseSwaps) {
+    Optional<Image> nextEra(
+            Image log, Membership members, boolean forced, boolean mayLoseSwaps, boolean lacksMajority) {
         if (!speaksLevelOf(log.map())) {
             return Optional.empty();
         }
@@ -100,7 +101,9 @@ final class EraGuard implements NodeIdentity.Member {
         Position first = Position.firstOf(era + step, random.nextLong());
         Identity.Era next = new Identity.Era(first.era(), first.groupId(), last.revision(), forced);
         Changes map = with(identity.then(next), members, last, findings.outdated(), revision + step);
-        return Optional.of(new Image(first, forced ? ForcedStart.mapAfter(map, System.currentTimeMillis()) : map));
+        // Nobody may be left who has seen what the empty disks held. A line that has never run has lost nothing.
+        boolean followsLoss = forced || (lacksMajority && !identity.eras().isEmpty());
+        return Optional.of(new Image(first, followsLoss ? ForcedStart.mapAfter(map, System.currentTimeMillis()) : map));
     }
 
     /** The new revision makes every mirror load the whole map, and so check it. */

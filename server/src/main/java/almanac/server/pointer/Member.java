@@ -466,7 +466,10 @@ final class Member implements AutoCloseable {
             contacts.lookUp(electors.all(), ownMembers);
         }
 
-        state = new State(electors, Phase.WAITING, state.ticket(), own.position(), isForced(), null, List.of());
+        boolean forced = isForced();
+        // Until its force counts, no cold start may take its log for a whole one.
+        Phase phase = !forced && disk.isForced() ? Phase.BUSY : Phase.WAITING;
+        state = new State(electors, phase, state.ticket(), own.position(), forced, null, List.of());
         String obstacle = guard.obstacle();
         if (obstacle != null) {
             note(obstacle);
@@ -514,7 +517,12 @@ final class Member implements AutoCloseable {
         Membership known = Membership.of(log.map());
         Membership members =
                 known != null ? known.withVoters(voters) : FirstMembership.of(contacts.given(), log.map(), voters);
-        Image first = guard.nextEra(log, members, census.isForced(), mayLoseSwaps || outgrowsOne)
+        Image first = guard.nextEra(
+                        log,
+                        members,
+                        census.isForced(),
+                        mayLoseSwaps || outgrowsOne,
+                        census.lacksAMajorityOf(log.voters().now()))
                 .orElse(null);
         if (first == null) {
             return guard.nanosWithoutStore() > STORE_WAIT_NANOS;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Membership;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.PointerStore.Change;
@@ -28,6 +29,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PointerRecoveryTest {
     @TempDir
@@ -132,6 +135,35 @@ class PointerRecoveryTest {
             assertThat(Membership.of(now).voters()).containsExactly("p0");
             assertThat(Membership.of(now).isRemaining("p0")).isTrue();
             assertThat(Membership.of(now).retired()).isEmpty();
+        }
+    }
+
+    /** The others wait first, with an old disk beside an empty one, or with two empty ones. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void startThatMayHaveLostSwapsMarksItsMapThoughNobodyIsAbsent(boolean isForced) throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.put("key", "kept");
+            await(
+                    "all have it",
+                    () -> group.store
+                            .barrierOfAllVoters()
+                            .handle((_, failure) -> failure == null)
+                            .join());
+            group.stopAll();
+            group.wipe(0);
+            if (isForced) {
+                PointerService.force(group.cluster, group.node(2));
+            } else {
+                group.wipe(1);
+            }
+            group.start(0, 1);
+            group.awaitRole(0, "waiting");
+            group.awaitRole(1, "waiting");
+
+            group.start(2);
+
+            assertThat(group.read()).containsKey(Hold.FAMILY.key(Hold.FORCED_START));
         }
     }
 
