@@ -19,6 +19,7 @@ Ratis lowers its index of synced entries only once the truncation has run. When 
 ## Fix
 
 From a truncation until the entries that came with it are synced, the member reports itself as stalled and writes no snapshot. The cleaner's wait counts a stalled voter as behind. The member still applies those entries early, which is harmless, since they are committed.
+A check of the terms at a replay would not do in place of the snapshot's, since the entries that go may be of a later term than those that replace them.
 
 ## Test
 
