@@ -23,4 +23,4 @@ A check of the terms at a replay would not do in place of the snapshot's, since 
 
 ## Test
 
-`SyncedAppendsTest.memberVouchesForNoEntryWhileATruncationWaitsForItsDisk`.
+`SyncedAppendsTest.memberVouchesForNoEntryWhileATruncationWaitsForItsDisk`. The finder's script still says WRONG, since it reads the applied index and not the report's flag. The flag was not checked on real processes.
