@@ -65,7 +65,7 @@ public final class Meeting {
         edits.values().removeIf(edited -> !edited.isHeld() && edited.met().isEmpty());
     }
 
-    /** No two replaces with one base are committed, so no other has that sender. */
+    /** No two replaces with one base are committed, so no other has that sender. A row that is met again settles nothing by time. */
     private static Incoming fromStranger(Incoming incoming) {
         return incoming.way() instanceof Upload upload
                 ? new Incoming(
@@ -75,7 +75,7 @@ public final class Meeting {
                         new Upload(
                                 upload.earlier(),
                                 upload.nowMillis(),
-                                upload.settleMillis(),
+                                Long.MAX_VALUE,
                                 "a merge after " + incoming.base()))
                 : incoming;
     }

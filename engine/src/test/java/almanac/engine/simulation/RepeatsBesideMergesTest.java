@@ -23,6 +23,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RepeatsBesideMergesTest {
     private static final String OLD = "x".repeat(40);
 
+    @Test
+    void rowOfOneMergeSettlesNoEditThoughAnOpenReplaceMeetsItAgain() {
+        Scene.small(scene -> {
+            scene.replace("", "id,price", "jug,12", "mug,4");
+            ScriptedTable table = new ScriptedTable(scene);
+            table.setSettleHours(0);
+            scene.patch("jug", "price=9");
+            Scene.OpenUpload nightly = scene.open("", "id,price", "jug,12", "mug,4");
+            scene.replace("mode=merge", "id,price", "jug,9");
+            nightly.finish();
+
+            scene.replace("overwrite_merges=true", "id,price", "jug,12", "mug,4");
+
+            assertThat(scene.rows()).containsExactly("jug,9", "mug,4");
+        });
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = ' ',

@@ -332,14 +332,17 @@ public final class RebaseRule {
         Note next = notes[place - Notes.ROW];
         next.setBlank(version);
         agreeing[place - Notes.ROW] = agrees;
-        if (version > terms.base() && !isLeaving) {
+        // An export has the value from the table itself, which shows nothing of the source.
+        boolean leaves =
+                isLeaving || (agrees && terms.sender() == Terms.NOBODY && terms.earlier() == Terms.Earlier.STAND);
+        if (version > terms.base() && !leaves) {
             if (agrees && terms.earlier() != Terms.Earlier.GIVE_WAY) {
                 next.set(version, false, terms.nowMillis(), joined(note.agreedBy), compared);
             }
             return Verdict.STAYS;
         }
-        if (isLeaving || terms.earlier() != Terms.Earlier.STAND) {
-            if (!isLeaving && (!agrees || terms.earlier() != Terms.Earlier.STAY_IF_REPEATED)) {
+        if (leaves || terms.earlier() != Terms.Earlier.STAND) {
+            if (!leaves && (!agrees || terms.earlier() != Terms.Earlier.STAY_IF_REPEATED)) {
                 return Verdict.ENDS;
             }
             if (former != null) {
@@ -352,7 +355,8 @@ public final class RebaseRule {
         }
         if (agrees) {
             long agreedMillis = note.agrees() ? Math.min(note.agreedMillis, terms.nowMillis()) : terms.nowMillis();
-            if (note.agrees() && maySettle) {
+            // A later merge's row has met the edit already, and is no second file.
+            if (note.agrees() && maySettle && !isOfLaterMerge) {
                 if (terms.nowMillis() - agreedMillis >= terms.settleMillis()) {
                     return Verdict.SETTLES;
                 }
