@@ -1,6 +1,6 @@
 # Nodes that were cut off answered a revoked token for ever
 
-Names: audit-7, guards-known31, cut-off-node-answers-a-revoked-token
+Names: audit-7, guards-known31, test3-oper-7, cut-off-node-answers-a-revoked-token
 State: open until the lease ends for tenants' tokens, and for the whole cut for the others
 
 ## Who found it
@@ -18,6 +18,8 @@ A node sees the same silence with and without a revocation, and the contract had
 ## Fix
 
 The reply names them in `unconfirmed_nodes`, and tenants' tokens have [a lease](../token-lease.md). Until that ends, such a node still answers. All-tenant tokens have none, by the contract.
+
+A later tester, which is a model, showed that the reply leaves out a node that was removed while it was cut off. That is open too. To name such nodes would list every dead machine that was ever removed, for good.
 
 ## Tests
 

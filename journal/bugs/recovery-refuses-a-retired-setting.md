@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`BackupTest.recoveryKeepsTheHoursOfAgreementsAndLeavesOutRetiredSettings`, which failed before the fix.
+`BackupTest.recoveryKeepsTheHoursOfAgreementsAndKnownExportsAndLeavesOutRetiredSettings`, which failed before the fix.

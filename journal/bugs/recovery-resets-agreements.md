@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`BackupTest.recoveryKeepsTheHoursOfAgreementsAndLeavesOutRetiredSettings`. Before the fix it failed at the setting, ahead of its check of the time.
+`BackupTest.recoveryKeepsTheHoursOfAgreementsAndKnownExportsAndLeavesOutRetiredSettings`. Before the fix it failed at the setting, ahead of its check of the time.

@@ -19,6 +19,7 @@ import almanac.client.Token;
 import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
 import almanac.client.WriteOptions;
+import almanac.engine.catalog.Exports;
 import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Obstacle;
@@ -489,12 +490,14 @@ class BackupTest {
     }
 
     @Test
-    void recoveryKeepsTheHoursOfAgreementsAndLeavesOutRetiredSettings() throws Exception {
+    void recoveryKeepsTheHoursOfAgreementsAndKnownExportsAndLeavesOutRetiredSettings() throws Exception {
         LocalCluster lost = started("lost", "--set history_uploads=2");
         long month = Duration.ofDays(30).toMillis();
+        Exports exports = Exports.NONE.and("digest", null, month);
         try (OperatorMap map = new OperatorMap(lost.config(), PeerNetwork.forOperator(lost.config()))) {
             Horizon.Window none = new Horizon.Window(0, List.of());
             map.set(Horizon.FAMILY, "", new Horizon(month, none, none, none, none, none));
+            map.set(Exports.FAMILY, "acme/prices", exports);
         }
         Path file = fileOf(almanac.ok("backup saved --dir lost --json").json());
         lost.killAll();
@@ -511,6 +514,7 @@ class BackupTest {
             assertThat(map.read().of(Horizon.FAMILY).values())
                     .singleElement()
                     .matches(horizon -> horizon.elapsedMillis() >= month);
+            assertThat(map.read().of(Exports.FAMILY)).containsEntry("acme/prices", exports);
         }
     }
 

@@ -372,6 +372,14 @@ class RerunTest {
     }
 
     @Test
+    void aPipeThatIsCutInItsLastCellMakesNoTable() throws Exception {
+        String command = "acme/cut-first - < <(printf 'sku,note\\nk1,12')";
+
+        assertThat(upload(command).expect(Exit.REFUSED).err()).contains("stops inside a line");
+        assertThat(versionOf(command + " --whole")).isEqualTo(1);
+    }
+
+    @Test
     void aPipeThatMadeItsTableGetsThatOutcomeUnderItsKey() throws Exception {
         String command = "acme/pipe-made - < <(cat rerun-a.csv) --idempotency-key ";
         assertThat(List.of(versionOf(command + "made"), versionOf(command + "made")))

@@ -237,9 +237,8 @@ final class BucketOrigin implements Origin {
             List<S3Object> files = first.files();
             if (files.size() == 1) {
                 Path kept = spool.create();
-                return found(
-                        save(files.getFirst(), kept),
-                        List.of(new Part(files.getFirst().key(), () -> kept)));
+                String digest = save(files.getFirst(), kept);
+                return found(digest, List.of(new Part(files.getFirst().key(), () -> Spool.checked(kept, digest))));
             }
             List<String> digests = new ArrayList<>();
             List<Piece> pieces = new ArrayList<>();
@@ -328,7 +327,7 @@ final class BucketOrigin implements Origin {
         if (!save(object, file).equals(digest)) {
             throw Unsettled.changing();
         }
-        return file;
+        return Spool.checked(file, digest);
     }
 
     private String save(S3Object object, Path file) throws IOException {

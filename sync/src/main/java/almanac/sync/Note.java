@@ -28,7 +28,7 @@ final class Note {
     private static final int MAX_TRIES = 10;
     private static final int MAX_CHARS = 1024;
 
-    /** @param lastCommit the random word of its tag, or empty before the first. Only a commit changes it */
+    /** @param lastCommit the random word of its tag, or empty before the first. Only a commit changes it, and {@link #keepSent} */
     private record Head(String lastCommit, Stamp sent, String sighting) {}
 
     /** Bytes that no pass has committed yet were at the source when the table was at this version. Later writes are newer than they. */
@@ -143,16 +143,26 @@ final class Note {
         change(new Head(content.head.lastCommit, sent(), sighting), noted -> noted);
     }
 
-    /** The source holds what was sent, so no earlier file of it awaits a commit. */
+    /** The source holds what was sent, so no earlier file of it awaits a commit. One that is on its way finds another first word. */
     void keepSent(Stamp sent) {
+        Long committed = lastCommitAfter();
+        boolean mayBeOnItsWay = content.bases.stream().anyMatch(own::contains);
         change(
-                new Head(content.head.lastCommit, sent, sighting()),
+                new Head(
+                        mayBeOnItsWay && committed != null ? newWord(committed) : content.head.lastCommit,
+                        sent,
+                        sighting()),
                 noted -> noted.stream().filter(base -> !own.contains(base)).toList());
     }
 
-    /** Never the same twice, so that files A, B and A are three uploads. The cluster knows a sync's tag by its UUID, so that holds the version. */
+    /** Never the same twice, so that files A, B and A are three uploads. */
     String newTag(Stamp stamp) {
-        return stamp.tag(new UUID(UUID.randomUUID().getMostSignificantBits(), readAt).toString(), address);
+        return stamp.tag(newWord(readAt), address);
+    }
+
+    /** The cluster knows a sync's tag by its UUID, so that holds the version. */
+    private static String newWord(long version) {
+        return new UUID(UUID.randomUUID().getMostSignificantBits(), version).toString();
     }
 
     /** A version from just before a sync's last commit. It is 0 if the tag doesn't say, and null if no sync has committed. */

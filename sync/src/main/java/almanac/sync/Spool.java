@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -71,6 +73,16 @@ public final class Spool {
                 }
             }
         }
+    }
+
+    /** Returns the file, if it still has the bytes that were written to it. */
+    static Path checked(Path file, String digest) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            if (!Digests.copy(in, OutputStream.nullOutputStream(), _ -> {}).equals(digest)) {
+                throw new IOException("the download was damaged in " + file.getParent() + ". Check that disk");
+            }
+        }
+        return file;
     }
 
     private static boolean isLeftOver(Path file) {

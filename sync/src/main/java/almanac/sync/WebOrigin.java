@@ -23,7 +23,12 @@ final class WebOrigin implements Origin {
     private static final String HAS_ENDING = "(?is).*\\.(csv|tsv|jsonl?|ndjson|parquet)(\\.\\w+)?";
     private static final Pattern HINT = Pattern.compile("@(\\d{1,18}) (.*)");
 
-    private record Download(String name, Path fetch) implements Piece {}
+    private record Download(String name, Path file, String digest) implements Piece {
+        @Override
+        public Path fetch() throws IOException {
+            return Spool.checked(file, digest);
+        }
+    }
 
     private final Source source;
     private final WebFile file;
@@ -150,7 +155,8 @@ final class WebOrigin implements Origin {
     private Found keep(WebFile.Reply reply, Spool.Batch files) throws IOException {
         Path kept = files.create();
         try (OutputStream out = Files.newOutputStream(kept)) {
-            return new Found(stampOf(reply, out), List.of(new Download(nameAt(reply.address()), kept)), () -> {});
+            Stamp stamp = stampOf(reply, out);
+            return new Found(stamp, List.of(new Download(nameAt(reply.address()), kept, stamp.digest())), () -> {});
         }
     }
 

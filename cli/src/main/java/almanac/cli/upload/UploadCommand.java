@@ -202,7 +202,7 @@ public final class UploadCommand extends TableCommand {
             Transfer transfer = new Transfer(table, source, options, pace, progress);
             Delivery delivery = delivery(table, bookmark, progress);
             if (source.stamp().isEmpty()) {
-                if (isUntrusted(source) && (options.merge || options.expectRows != null)) {
+                if (isUntrusted(source)) {
                     transfer.demandWholeLines();
                 }
                 result = delivery.by(() -> delivery.fromPipe(transfer, mayGoInParts, () -> guardPipe(table, source)));

@@ -196,6 +196,22 @@ class RespTest extends ApiContract {
     }
 
     @Test
+    void readThatFailsLateAbortsNoTransactionThatWasOpenedAfterIt() throws IOException {
+        JsonNode issued = admin.post(tenant + "/tokens", "{'access':'read'}").ok();
+        try (Wire wire = connect("serve-1")) {
+            wire.send("AUTH " + http.token() + "\r\nAUTH "
+                    + issued.required("token").asString() + "\r\n");
+            assertThat(List.of(wire.line(), wire.line())).containsOnly("+OK");
+            wire.send("LOOKUP " + prices + " 999 a\r\nAUTH " + http.token() + "\r\nMULTI\r\nPING\r\n");
+            admin.delete(tenant + "/tokens/" + issued.required("id").asString()).ok();
+
+            assertThat(wire.line()).startsWith("-");
+            assertThat(wire.send("EXEC\r\nQUIT\r\n").rest().lines())
+                    .containsExactly("+OK", "+OK", "+QUEUED", "*1", "+PONG", "+OK");
+        }
+    }
+
+    @Test
     void hugeLengthOrEndlessLineEndsTheConnectionWithAnError() throws IOException {
         for (String start : List.of("*2147483647\r\n", "*1\r\n$99999999999999999999", "x".repeat(1 << 20))) {
             try (Wire wire = connect("serve-1")) {

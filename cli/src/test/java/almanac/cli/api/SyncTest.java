@@ -23,6 +23,7 @@ import almanac.sync.Sync;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -43,6 +44,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +129,38 @@ class SyncTest extends ApiContract {
         publish(C);
         pass(url());
         assertHolds(C);
+    }
+
+    @Test
+    void fileThatWasWithdrawnIsNotCommittedAfterALaterPassHasFoundTheTableCurrent() {
+        loadAThenPublish(B);
+        meanwhile.add(() -> {
+            publish(A);
+            assertThat(pass(url())).isEqualTo(Result.UNCHANGED);
+        });
+
+        assertThat(pass(url())).isEqualTo(Result.UNCHANGED);
+        assertHolds(A);
+    }
+
+    @Test
+    void fileThatIsDamagedInTheSpoolIsNotLoaded() {
+        loadAThenPublish(B);
+        watched = _ -> {
+            try (Stream<Path> spooled = Files.list(spool)) {
+                for (Path file : spooled.filter(each -> !each.toString().endsWith("lock"))
+                        .toList()) {
+                    Files.writeString(file, C);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+        assertThat(pass(url())).isEqualTo(Result.FAILED);
+        assertHolds(A);
+
+        watched = _ -> {};
+        assertNextPassLeaves("a,2", "b,2");
     }
 
     @Test

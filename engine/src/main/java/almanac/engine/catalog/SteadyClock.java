@@ -5,7 +5,7 @@ import almanac.engine.port.Scheduler;
 
 /**
  * A time that all nodes share and no wrong clock moves: the {@link Horizon}'s, and what this node has seen pass since that
- * last moved. It loses the time in which no cleaner ran. The horizon's time never goes back, but what a node has seen pass is
+ * last moved. It loses the time in which no cleaner ran, or the pointer service was silent. The horizon's time never goes back, but what a node has seen pass is
  * lost when another node stores less. So judge a date only by a time that was read after the date was. Any task.
  */
 public final class SteadyClock {
@@ -24,6 +24,7 @@ public final class SteadyClock {
     private final Catalog catalog;
     private long elapsedMillis;
     private long seenAtMillis;
+    private long earlierOutageMillis;
 
     /** All that this node's time has lost since it last set the horizon. Delays that are each small add up. */
     private long doubtMillis;
@@ -34,6 +35,7 @@ public final class SteadyClock {
         this.scheduler = scheduler;
         this.catalog = catalog;
         seenAtMillis = scheduler.monotonicMillis();
+        earlierOutageMillis = catalog.outageMillis();
         String horizon = Horizon.FAMILY.key("");
         catalog.onChange(key -> {
             if (key.equals(horizon)) {
@@ -43,21 +45,31 @@ public final class SteadyClock {
     }
 
     private synchronized void moveTo(long moved) {
-        doubtMillis = Math.max(0, doubtMillis + millis() - moved);
+        doubtMillis = Math.max(0, doubt() + millis() - moved);
         elapsedMillis = moved;
         seenAtMillis = scheduler.monotonicMillis();
+        earlierOutageMillis = catalog.outageMillis();
+    }
+
+    private long skippedMillis() {
+        return catalog.outageMillis() - earlierOutageMillis;
+    }
+
+    /** Others have counted what this node skipped, if it alone was cut off. */
+    private long doubt() {
+        return doubtMillis + skippedMillis();
     }
 
     /** It is behind other nodes' by however late this one heard of the last move, as after a restart. */
     public synchronized long millis() {
-        return elapsedMillis + scheduler.monotonicMillis() - seenAtMillis;
+        return elapsedMillis + scheduler.monotonicMillis() - seenAtMillis - skippedMillis();
     }
 
     /** A time to date something with. A node that may be far behind first sets the horizon, so this may wait for a swap. */
     public Reading read() {
         synchronized (this) {
             if (isInStep()) {
-                return new Reading(millis(), doubtMillis);
+                return new Reading(millis(), doubt());
             }
         }
         return scheduler.call(this::setAndRead);
@@ -82,12 +94,12 @@ public final class SteadyClock {
                 }
             }
         }
-        return new Reading(millis(), doubtMillis);
+        return new Reading(millis(), doubt());
     }
 
     private boolean isInStep() {
         return hasSetHorizon
-                && doubtMillis <= MOST_DOUBT_MILLIS
+                && doubt() <= MOST_DOUBT_MILLIS
                 && scheduler.monotonicMillis() - seenAtMillis <= LONGEST_ALONE_MILLIS;
     }
 }

@@ -386,12 +386,13 @@ public final class Cleaner {
         Catalog catalog = node.catalog();
         catalog.sync();
         Versioned<Horizon> record = catalog.read(Horizon.FAMILY, "");
+        long inTouchMillis = node.nowMillis() - catalog.outageMillis();
         long passedMillis = record.generation() == horizonGeneration
-                ? node.nowMillis() - horizonAtMillis
+                ? inTouchMillis - horizonAtMillis
                 : node.clock().millis() - Horizon.of(catalog).elapsedMillis();
         long revision = catalog.revision();
         Horizon next = Horizon.of(catalog).advance(passedMillis, revision, node.settings());
-        horizonAtMillis = node.nowMillis();
+        horizonAtMillis = inTouchMillis;
         horizonGeneration = -1;
         boolean applied = catalog.swap(new Transaction().replace(record, next));
         Versioned<Horizon> written = catalog.read(Horizon.FAMILY, "");

@@ -140,6 +140,22 @@ class ExpiriesTest {
         });
     }
 
+    @Test
+    void outageOfThePointerServiceCountsTowardNoExpiry() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            expiring(scene, Edit.Op.PUT, "k0");
+            scene.cluster.machines.forEach(machine -> scene.network.cut(machine.id, Network.POINTER));
+            scene.outside.sleep(PAST_MILLIS);
+            scene.cluster.machines.forEach(scene::reconnect);
+
+            scene.outside.sleep(1000 * SECONDS - 10_000);
+            assertThat(scene.rows()).containsExactly("k0,2");
+            scene.outside.sleep(30_000);
+            assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
     private static void expiring(Scene scene, String key, long seconds) {
         Edit put = Edit.of(Edit.Op.PUT, key, Map.of("a", "2")).expiringIn(seconds);
         scene.send(scene.auditor.ask(scene.ledger, new Batch(List.of(new Batch.Step(put, null)))));

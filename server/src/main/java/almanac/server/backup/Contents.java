@@ -3,7 +3,6 @@ package almanac.server.backup;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Erasure;
-import almanac.engine.catalog.Exports;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Horizon;
@@ -46,7 +45,6 @@ record Contents(ClusterConfig cluster, OperatorMap.Records map) {
             Claims.Claim.FAMILY,
             Upload.FAMILY,
             Part.FAMILY,
-            Exports.FAMILY,
             Room.FAMILY,
             Crowding.Full.FAMILY,
             Sweep.FAMILY,

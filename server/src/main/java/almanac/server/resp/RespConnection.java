@@ -460,7 +460,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private void fillWhenReady(Replies.Slot slot, Session.Later later, long number) {
         later.reply()
                 .exceptionally(failure -> () -> {
-                    session.refuse(Failures.problemOf(failure));
+                    session.refuseLate(Failures.problemOf(failure));
                     return false;
                 })
                 .thenAcceptAsync(

@@ -187,11 +187,16 @@ final class Session {
 
     /** Answers a command with an error. */
     void refuse(Problem problem) {
-        out.error(problem);
-        metrics.tallyOf(payer()).refused(problem.code());
+        refuseLate(problem);
         if (open != null) {
             open.fail();
         }
+    }
+
+    /** The same for one that has waited. A transaction that is open by now began after it. */
+    void refuseLate(Problem problem) {
+        out.error(problem);
+        metrics.tallyOf(payer()).refused(problem.code());
     }
 
     /** Counts refusals whose replies have been written. */
