@@ -29,7 +29,7 @@ record UploadNews(Node node, Draft draft) {
         Outcome.BegunMerges before = stored == null ? Outcome.BegunMerges.NONE : (Outcome.BegunMerges) stored.outcome();
         draft.remember(
                 key,
-                new Remembered(before.and(new Outcome.BegunMerges.Item(
+                new Remembered(before.and(new Outcome.BegunMerges.Begun(
                         upload.request().key(), draft.table().version()))));
     }
 

@@ -243,7 +243,7 @@ public sealed interface Outcome {
      * merge has no other record. Like {@link Recent}, this is stored under a key of its own.
      */
     @JsonTypeName("BegunMerges")
-    record BegunMerges(List<Item> merges) implements Outcome {
+    record BegunMerges(List<Begun> merges) implements Outcome {
         public static final BegunMerges NONE = new BegunMerges(List.of());
         public static final int LEVEL = 7;
 
@@ -253,9 +253,9 @@ public sealed interface Outcome {
          * @param key as in its request
          * @param version the table's at that moment
          */
-        public record Item(byte[] key, long version) {}
+        public record Begun(byte[] key, long version) {}
 
-        public BegunMerges and(Item newest) {
+        public BegunMerges and(Begun newest) {
             return new BegunMerges(Stream.concat(Stream.of(newest), merges.stream())
                     .limit(MOST)
                     .toList());

@@ -27,9 +27,9 @@ public final class UploadList {
             Outcome.@Nullable Ended end) {}
 
     /** @param isWaiting its key has no outcome, so its file may still come */
-    public record Begun(Outcome.BegunMerges.Item merge, boolean isWaiting) {}
+    public record Merge(Outcome.BegunMerges.Begun merge, boolean isWaiting) {}
 
-    public record Lists(List<Listed> uploads, List<Begun> begunMerges) {}
+    public record Lists(List<Listed> uploads, List<Merge> begunMerges) {}
 
     private UploadList() {}
 
@@ -79,14 +79,14 @@ public final class UploadList {
         return new Lists(sorted, begunMerges(node, table));
     }
 
-    private static List<Begun> begunMerges(Node node, Table table) {
+    private static List<Merge> begunMerges(Node node, Table table) {
         if (!(find(node, table, Remembered.keyOfBegunMerges(table.hash())) instanceof Outcome.BegunMerges begun)) {
             return List.of();
         }
         return begun.merges().stream()
                 .map(merge -> {
                     Remembered bound = Remembered.find(node.layers(), table, Key.of(table.hash(), merge.key()));
-                    return new Begun(merge, bound != null && !bound.isFinal());
+                    return new Merge(merge, bound != null && !bound.isFinal());
                 })
                 .toList();
     }
