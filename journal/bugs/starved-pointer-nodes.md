@@ -44,6 +44,9 @@ These are the longest waits of an edit, in seconds, one for each run of `outages
 A wait of 30 s is the client's deadline. In the first two rows the members had far less time than the quarter of a core that each used before the fault.
 In the last two, every run had one to five elections: a member's waits grow to 3 s at most, and only after two pauses within 10 s. The runs differ so much that a small gain or loss could be hidden.
 
+A fourth model tried that patch with longer waits between the members: six times a pause, up to 9 s, and remembered for a minute. At 1.5 s in 5 s the longest wait was 13 s with one election, against 22 s with two for the plain 7353bec2.
+That is one run each, on two cores of a machine whose load was over 100, and within the spread above. Edits still waited over 10 s, so it was left out too.
+
 ## Test
 
 `SuccessionTest` has the rules for the waits. The whole case is timed, so it is only in `experiments/outages`. `StarvedPointersTest.editIsSavedThoughEachAnswerTakesFiveSeconds` is expected to fail. It runs in the simulation, whose stand-in for the pointer service gives up after 2 s.
