@@ -17,7 +17,7 @@ The cleaner, and any node that sets the shared time, added all the time since th
 
 ## Fix
 
-They leave out the time in which the feed was silent, beyond its first 3 s. A node that alone was cut off is then behind the others, so it counts that time as doubt, and sets the shared time before it dates anything.
+They leave out the time in which the feed failed, beyond its first 3 s. A first try left out all silence, and so also the hours for which a node was paused. A node that alone was cut off is then behind the others, so it counts that time as doubt, and sets the shared time before it dates anything.
 
 ## Cost
 

@@ -5,7 +5,7 @@ import almanac.engine.port.Scheduler;
 
 /**
  * A time that all nodes share and no wrong clock moves: the {@link Horizon}'s, and what this node has seen pass since that
- * last moved. It loses the time in which no cleaner ran, or the pointer service was silent. The horizon's time never goes back, but what a node has seen pass is
+ * last moved. It loses the time in which no cleaner ran, or the pointer service was out of reach. The horizon's time never goes back, but what a node has seen pass is
  * lost when another node stores less. So judge a date only by a time that was read after the date was. Any task.
  */
 public final class SteadyClock {

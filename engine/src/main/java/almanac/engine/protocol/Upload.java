@@ -357,17 +357,19 @@ public record Upload(
 
     /** Whether a purge may be committed while it is open. */
     public boolean outlastsPurges() {
-        return plan() instanceof UploadPlan.Merge merge && merge.commits() && !options.refuses();
+        return plan() instanceof UploadPlan.Merge merge && merge.commits();
     }
 
     public boolean hasOutlastedPurge(Table current) {
         return outlastsPurges() && current.lineage().purges() > (origin == null ? 0 : origin.purges());
     }
 
-    /** As if it had been opened at the table's last purge, unless it would then end the edits that came in between. */
+    /** As if it had been opened at the table's last purge, unless it would then end or overlook the edits that came in between. */
     public Upload after(Table current) {
-        boolean moves =
-                outlastsPurges() && earlier() == Terms.Earlier.STAND && policy.effectiveOnClash() != Terms.OnClash.FILE;
+        boolean moves = outlastsPurges()
+                && !options.refuses()
+                && earlier() == Terms.Earlier.STAND
+                && policy.effectiveOnClash() != Terms.OnClash.FILE;
         long later = moves ? Math.max(base, current.lineage().purgedAt()) : base;
         return new Upload(
                 id,

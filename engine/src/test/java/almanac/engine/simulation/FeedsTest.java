@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Merges beside other uploads and purges, and undos that come late. */
@@ -191,6 +192,27 @@ class FeedsTest {
                 // An undo refuses the merge that it overtakes.
                 String row = scene.outside.await(work.equals("undo") ? feed.exceptionally(_ -> "k0," + WIDE) : feed);
                 assertThat(scene.rows()).contains(row).hasSize(1002);
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"base=1,false", "base=1,true", "on_conflict=refuse,false", "on_conflict=refuse,true"})
+    void mergeThatRefusesConflictsHoldsUpNoPurgeAndStillRefusesThem(String option, boolean isEdited) {
+        Scene.small(scene -> {
+            scene.replace("", file(2, "1"));
+            Scene.OpenUpload merge = scene.open(MERGE + "&" + option, file(1, "2"));
+            if (isEdited) {
+                scene.delete("k1");
+            }
+
+            purge(scene);
+
+            if (isEdited) {
+                Scene.assertRefused(ErrorCode.CONFLICT, merge::finish);
+            } else {
+                merge.finish();
+                assertThat(scene.rows()).containsExactly("k0,2", "k1,1");
             }
         });
     }

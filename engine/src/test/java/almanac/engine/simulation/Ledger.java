@@ -510,6 +510,7 @@ final class Ledger {
     /** A merge counts as opened at a purge that it has outlasted, unless it would then end more edits. */
     private long baseOf(Ask ask, Ask.Opening opening, int step) {
         boolean moves = outlastsPurges(ask)
+                && !ask.refuses()
                 && ask.options().base() == null
                 && !opening.overwrite()
                 && opening.policy().effectiveOnClash() != Terms.OnClash.FILE;
@@ -520,7 +521,7 @@ final class Ledger {
     }
 
     private static boolean outlastsPurges(Ask ask) {
-        return ask.isMerge() && !ask.isDryRun() && !ask.refuses();
+        return ask.isMerge() && !ask.isDryRun();
     }
 
     /** What a file that is saved as edits does to the table at a step. */
