@@ -3,7 +3,6 @@ package almanac.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Recovered;
-import almanac.reference.KnownBug;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -11,11 +10,14 @@ class RepeatedJumpsTest {
     private static final long HOUR_MILLIS = 3_600_000;
 
     @Test
-    @KnownBug("test3-oper-2")
     void recoveryPassesTheVersionsOfAForcedStartThatFollowedItsBackup() {
         long backedUpMillis = 1_800_000_000_000L;
         long backedUp = Recovered.above(0, backedUpMillis - HOUR_MILLIS).version();
-        long forced = Recovered.above(backedUp, backedUpMillis + HOUR_MILLIS).version();
+        long forced = backedUp;
+        for (int start = 0; start < 15; start++) {
+            forced = Recovered.forcedAbove(forced + 1_000_000, backedUpMillis + HOUR_MILLIS)
+                    .version();
+        }
 
         long recovered = VersionJump.choose(
                 backedUpMillis + 2 * HOUR_MILLIS,
