@@ -1,7 +1,7 @@
 # A recovery after a forced start gives that start's versions out again
 
 Names: test3-oper-2
-State: fixed, for up to 15 forced starts between a backup and its recovery
+State: fixed, for up to three forced starts between a backup and its recovery
 
 ## Who found it
 
@@ -17,15 +17,17 @@ Both jumps go 2^37 past the highest known version, or to the clock if that is hi
 
 ## Fix
 
-A forced start now goes only 2^33 past the highest known version, or to the clock. So a recovery passes 15 of them, and runs no further ahead of the clock than before.
-Where the clock is behind, that still covers 100 days of a thousand commits a second to one table. Two other ways were weighed:
+If the backup's versions are so near the clock, a recovery goes four times 2^37 past them. That passes three forced starts, also those of 0.4.0.
 
-- A recovery could jump several times as far. That holds for only so many forced starts, and keeps the versions ahead of the clock for days, in which two recoveries from copies of one folder collide.
-- Each jump could land on the clock plus a multiple of 2^37. Two jumps would then differ, but the later can be the lower, and a lost `min_version` would not get 410.
+| Other way | Why not |
+|---|---|
+| A smaller jump for forced starts | Built and taken back. The released Java client knows a jump by a gap of 2^36, so it would have taken a lost `min_version` for met |
+| Always the larger jump | Every recovery would run days ahead of the clock |
+| The clock plus a multiple of 2^37 | Two jumps would differ, but the later can be the lower, and a lost `min_version` would not get 410 |
 
 ## Cost
 
-With a clock that is behind, a forced start covers 100 days of lost commits at the highest rate, where it covered four years.
+After such a recovery the versions are six days ahead of the clock. In that time, a second recovery from another copy of the backups needs `--above-version`, where it did for 38 hours.
 
 ## Test
 

@@ -23,24 +23,12 @@ public record Recovered(long version) {
     /** Each commit of a table waits for two rounds of syncs. This is four years of a thousand a second. */
     public static final long LEAST_JUMP = 1L << 37;
 
-    /** A forced start leaves no note among the backups, so a recovery's jump must pass several of these. It is 100 days' commits. */
-    public static final long LEAST_FORCED_JUMP = LEAST_JUMP / 16;
-
     /**
      * Far above a version that is known to have been used. For jumps that left no trace, it is also at least the time in
      * microseconds: no table commits a million times a second, so no cluster catches up with the clock.
      */
     public static Recovered above(long used, long wallMillis) {
-        return atLeast(used + LEAST_JUMP, wallMillis);
-    }
-
-    /** As {@link #above}, for a forced start. */
-    public static Recovered forcedAbove(long used, long wallMillis) {
-        return atLeast(used + LEAST_FORCED_JUMP, wallMillis);
-    }
-
-    private static Recovered atLeast(long version, long wallMillis) {
-        return new Recovered(Math.max(wallMillis * 1000, version));
+        return new Recovered(Math.max(wallMillis * 1000, used + LEAST_JUMP));
     }
 
     /** The records by which that map goes on after a forced start, in place of any with the same keys. */
@@ -50,7 +38,7 @@ public record Recovered(long version) {
                         tables.values().stream().map(Pointer::version),
                         FAMILY.in(map).values().stream().map(Recovered::version))
                 .reduce(0L, Math::max);
-        Recovered jump = forcedAbove(used, wallMillis);
+        Recovered jump = above(used, wallMillis);
         Map<String, LostVersions> earlier = LostVersions.FAMILY.in(map);
         LostVersions ofOthers = earlier.getOrDefault(LostVersions.OTHER_TABLES, LostVersions.NONE);
         List<Change> records = new ArrayList<>();

@@ -377,7 +377,7 @@ class OlderMapTest {
             awaitVisits(scene);
 
             for (Machine machine : scene.cluster.machines) {
-                assertThat(FloorsTest.versionFrom(scene, machine, TABLE, 0)).isGreaterThan(Recovered.LEAST_FORCED_JUMP);
+                assertThat(FloorsTest.versionFrom(scene, machine, TABLE, 0)).isGreaterThan(Recovered.LEAST_JUMP);
                 assertRefused(ErrorCode.VERSION_EXPIRED, () -> FloorsTest.versionFrom(scene, machine, TABLE, lost));
             }
             assertThat(scene.rows()).containsExactly("k0,kept");

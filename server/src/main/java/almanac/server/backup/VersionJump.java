@@ -14,6 +14,9 @@ final class VersionJump {
 
     private static final long CLOCK_SKEW_MILLIS = 60_000;
 
+    /** Each that is allowed for puts the versions 38 hours further ahead of the clock, which alone guards recoveries without a note. */
+    private static final int FORCED_STARTS = 3;
+
     /** The time of the latest backup, and the highest version or revision that is known to have been used. */
     record Known(long wallMillis, long version) {}
 
@@ -32,6 +35,10 @@ final class VersionJump {
                     .formatted(Instant.ofEpochMilli(nowMillis), Instant.ofEpochMilli(known.wallMillis())));
         }
         long used = Math.min(Math.max(known.version(), declared.orElse(0)), LIMIT);
+        if (Recovered.above(used, known.wallMillis()).version() == used + Recovered.LEAST_JUMP) {
+            // A forced start after the backup would have jumped from the same version, and left no note.
+            used += FORCED_STARTS * Recovered.LEAST_JUMP;
+        }
         long version =
                 Recovered.above(used, Math.max(nowMillis, known.wallMillis())).version();
         if (version > LIMIT) {

@@ -14,8 +14,8 @@ class RepeatedJumpsTest {
         long backedUpMillis = 1_800_000_000_000L;
         long backedUp = Recovered.above(0, backedUpMillis - HOUR_MILLIS).version();
         long forced = backedUp;
-        for (int start = 0; start < 15; start++) {
-            forced = Recovered.forcedAbove(forced + 1_000_000, backedUpMillis + HOUR_MILLIS)
+        for (int start = 0; start < 3; start++) {
+            forced = Recovered.above(forced + 1_000_000, backedUpMillis + HOUR_MILLIS)
                     .version();
         }
 
