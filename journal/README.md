@@ -116,6 +116,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What a commit costs a serving node](following-packs.md)
 - [Following tables](following.md), and [local tables in the client](local-tables.md)
 - [The enricher](enricher.md)
+- [Kafka Streams and Flink through faults](pipelines-through-faults.md)
 - [Lookups from packed rows, and what edits still cost](lookups-from-packed-rows.md)
 - [More than memory: busy tables are held, and the others read from the disk](more-than-memory.md)
 - [Missing tables](missing-tables.md)
