@@ -201,9 +201,11 @@ public final class Almanac implements AutoCloseable {
 
     /** Deletes a tenant for good, with its tokens, tables and history. Needs the admin token. */
     public JsonTree deleteTenant(String tenant) {
-        return makeOrDelete(
+        JsonTree reply = makeOrDelete(
                 tenant,
                 Call.write("DELETE", Call.tenantPath(tenant)).confirming(tenant).lengthy());
+        transport.seen().noteDeleted(tenant);
+        return reply;
     }
 
     private JsonTree makeOrDelete(String tenant, Call call) {

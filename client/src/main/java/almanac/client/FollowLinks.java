@@ -83,6 +83,7 @@ final class FollowLinks {
             FollowLink link = waits ? null : linkFor(one, nowMillis);
             if (link != null && link.isReady() && waiting.remove(one)) {
                 one.notBeforeMillis = nowMillis + BEHIND_MILLIS;
+                one.needsCurrentNode = false;
                 link.follow(one);
                 if (mayWait) {
                     openLists.add(one);
@@ -166,6 +167,9 @@ final class FollowLinks {
         for (Iterator<Routes.Target> targets = candidates(one, one.attempts).iterator(); targets.hasNext(); ) {
             Routes.Target target = targets.next();
             FollowLink link = dial(target, nowMillis);
+            if (link != null && one.needsCurrentNode && !isCurrent(link, nowMillis)) {
+                continue;
+            }
             // One that failed last time may be frozen, and take long to fail again.
             if (link != null && (link.isReady() || !paused.containsKey(target))) {
                 return link;

@@ -28,6 +28,9 @@ abstract class Followed {
     /** The nodes that another has sent it to. */
     List<String> holders = List.of();
 
+    /** Whether it was erased because it may have been purged, so that a node which is behind mustn't bring it back. */
+    boolean needsCurrentNode;
+
     /** How often it has been refused or moved since it was last fresh. */
     int attempts;
 

@@ -518,7 +518,10 @@ final class LocalTables {
         if (nowMillis - table.sizedAtMillis > ASK_AGAIN_MILLIS) {
             table.expectedBytes = 0;
         }
-        if (table.score < FORGOTTEN_SCORE && nowMillis >= table.notBeforeMillis && !isPreferred(table)) {
+        if (table.score < FORGOTTEN_SCORE
+                && nowMillis >= table.notBeforeMillis
+                && !table.needsCurrentNode
+                && !isPreferred(table)) {
             byName.remove(table.table);
         }
     }

@@ -198,6 +198,15 @@ final class SeenVersions {
         }
     }
 
+    /** The client has deleted that tenant, which gives its tables no version. */
+    void noteDeleted(String tenant) {
+        for (KnownTable table : slots) {
+            if (table != null && table.name.tenant().equals(tenant)) {
+                table.noteDenied(KnownTable.now());
+            }
+        }
+    }
+
     private synchronized void noteUnseenDenied(TableName table, long atNanos) {
         KnownTable known = find(table);
         if (known != null) {

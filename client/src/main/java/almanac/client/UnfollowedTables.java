@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Erases the local tables that a current node answers for over HTTP, but that can't be followed, as in a client that reaches no RESP port. Only
+ * Erases the local tables that a current node answers for over HTTP, but that can't be followed, as in a client that reaches no RESP port, or only a copy that is cut off. Only
  * following tells of a purge, which makes no version. On the local tables' thread.
  */
 final class UnfollowedTables {
@@ -54,6 +54,7 @@ final class UnfollowedTables {
         for (int from = 0; from < all.size(); from += TABLES_AT_ONCE) {
             ask(all.subList(from, Math.min(all.size(), from + TABLES_AT_ONCE)), table -> {
                 if (isUnfollowedSince(table, sinceMillis)) {
+                    table.needsCurrentNode = true;
                     owner.release(table);
                 }
             });
@@ -67,7 +68,11 @@ final class UnfollowedTables {
     }
 
     private static boolean isUnfollowedSince(LocalTable table, long millis) {
-        return table.image != null && table.link == null && table.currentAsOfMillis < millis;
+        FollowLink link = table.link;
+        // A link that is bringing rows may only be slow to say that it is current.
+        boolean isCutOff = link == null
+                || Math.max(link.currentAsOfMillis, link.loadedAtMillis) < millis - LocalClock.STALE_MILLIS;
+        return table.image != null && isCutOff && table.currentAsOfMillis < millis;
     }
 
     /** @param answered gets each table of which a current node has said anything final */

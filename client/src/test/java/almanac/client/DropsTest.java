@@ -29,6 +29,8 @@ class DropsTest extends FakeCluster {
             return Answer.ok("{'results':[" + ofCopy.body() + "]}");
         } else if (request.target().startsWith(TABLE)) {
             return request.target().equals(TABLE) ? ofDescription : ofCopy;
+        } else if (request.method().equals("DELETE")) {
+            return Answer.ok("{'tenant':'acme'}");
         }
         return super.answer(request);
     }
@@ -66,6 +68,19 @@ class DropsTest extends FakeCluster {
             setCopiesTo(madeAgain);
             assertThat(later.join()).allMatch(rows -> rows.version() == madeAgain);
         }
+    }
+
+    @Test
+    void lookupsFindNoRowOfATenantThatTheClientHasDeleted() {
+        lookups = almanac.openLookups(PATIENT.withDeadline(Duration.ofMinutes(1)));
+        lookups.get(PRICES, "k");
+
+        almanac.deleteTenant("acme");
+
+        CompletableFuture<List<Rows>> later = lookups.getAllAsync(List.of(query("k")));
+        await(() -> later.isDone() || descriptions() > 0);
+        copies.forEach(copy -> copy.errorsByTable.put("acme/prices", "TABLE_NOT_FOUND No. stale=0"));
+        assertThat(later.join()).allMatch(Rows::isNoTable);
     }
 
     @Test

@@ -122,6 +122,9 @@ final class FakeCopy implements AutoCloseable {
                 }
                 awake.join();
                 anyOrder |= words.get(0).equals("ANYORDER");
+                if (words.get(0).equals("FOLLOWINFO") && holders != null) {
+                    threads.submit(() -> keepAlive(connection));
+                }
                 CompletableFuture<Void> wait = words.get(0).equals("LOOKUP") ? waitsByTable.get(words.get(1)) : null;
                 if (wait == null) {
                     send(connection, answer(words));
@@ -135,6 +138,14 @@ final class FakeCopy implements AutoCloseable {
                 }
             }
             return null;
+        }
+    }
+
+    /** Followers pass over such lines. It ends with the connection. */
+    private static Void keepAlive(Socket connection) throws IOException, InterruptedException {
+        while (true) {
+            Thread.sleep(200);
+            send(connection, "+OK\r\n");
         }
     }
 

@@ -47,6 +47,22 @@ class LocalFolderTest extends FakeCluster {
         assertThat(lookups.localStats().tables()).isEmpty();
     }
 
+    /** The copy takes the table on, but never says that it is current. */
+    @Test
+    void tableWhoseOnlyCopyIsCutOffIsErasedOnceACurrentNodeAnswersOverHttp() throws IOException {
+        FolderFiles files = savedBeforeAnOutage();
+        FakeCopy cutOff = copies.get(0);
+        cutOff.holders = cutOff.id;
+        cutOff.revive();
+        lookups = almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder));
+        await(() -> cutOff.commands.contains("FOLLOW"));
+
+        ofLookups = Answer.ok("{'results':[{'version':1,'stale':false,'rows':[null]}]}");
+
+        await(() -> !Files.exists(files.fileOf(PRICES)));
+        assertThat(lookups.localStats().tables()).isEmpty();
+    }
+
     @Test
     void folderThatIsInUseAtTheStartIsReadAllTheSame() throws Exception {
         savedBeforeAnOutage();
@@ -112,11 +128,10 @@ class LocalFolderTest extends FakeCluster {
         }
         FolderFiles files = new FolderFiles(folder, "secret");
         LocalShape shape = LocalShape.of(List.of("key", "node"), Match.EXACT, List.of(0));
-        files.writeTable(PRICES, "cluster", ImageBuilder.ofWhole(shape, 0).build(1, shape), null, () -> true);
+        files.writeTable(PRICES, "c l", ImageBuilder.ofWhole(shape, 0).build(1, shape), null, () -> true);
         var saved = new FolderFiles.SavedTable(PRICES, 1, System.currentTimeMillis());
         files.writeIndex(
-                new FolderFiles.Index("cluster", LocalClock.FOREVER, List.of(saved), List.of()),
-                FolderFiles.Names.NONE);
+                new FolderFiles.Index("c l", LocalClock.FOREVER, List.of(saved), List.of()), FolderFiles.Names.NONE);
         return files;
     }
 

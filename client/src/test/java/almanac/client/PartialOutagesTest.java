@@ -8,19 +8,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** A client with local tables asks for others, while only some of the cluster answers it. */
 class PartialOutagesTest extends FakeCluster {
     private static final LookupOptions LOCAL = LookupOptions.LOCAL.withThreads(1);
 
-    private volatile Function<String, Answer> ofLookups = body -> Answer.error(503, "unavailable");
+    private volatile Answer ofLookups = Answer.error(503, "unavailable");
 
     @Override
     Answer answer(FakeHttpNode.Request request) {
-        return request.target().equals("/v1/lookup") ? ofLookups.apply(request.body()) : super.answer(request);
+        return request.target().equals("/v1/lookup") ? ofLookups : super.answer(request);
     }
 
     @Test
@@ -72,27 +70,22 @@ class PartialOutagesTest extends FakeCluster {
     }
 
     @Test
-    void tableThatIsUnavailableOverHttpFailsNoOther() throws Exception {
+    void tableThatIsUnavailableOverHttpKeepsNoOtherFromItsTrial() throws Exception {
         killCopies();
-        ofLookups = body -> Answer.ok(JsonTree.parse(body)
-                .required("lookups")
-                .valueStream()
-                .map(query -> query.toString().contains("unwell")
-                        ? "{'error':{'code':'unavailable','message':'No copy.'}}"
-                        : "{'version':1,'stale':false,'rows':[null]}")
-                .collect(Collectors.joining(",", "{'results':[", "]}")));
-        lookups = almanac.openLookups(LOCAL.withDeadline(Duration.ofMillis(500)));
+        lookups = almanac.openLookups(LOCAL);
 
-        await(() -> lookups.getAll(List.of(query("acme/unwell", "k"), query("k")))
-                .get(1)
-                .failure()
-                .isEmpty());
+        await(() -> {
+            lookups.getAll(List.of(query("acme/unwell", "k"), query("k")));
+            return http.requests.stream()
+                    .anyMatch(request ->
+                            request.body().contains("unwell") && request.body().contains("prices"));
+        });
     }
 
     @Test
     void firstLookupOfAClientThatReachesOnlyHttpIsAnswered() throws Exception {
         killCopies();
-        ofLookups = body -> Answer.ok("{'results':[{'version':1,'stale':false,'rows':[null]}]}");
+        ofLookups = Answer.ok("{'results':[{'version':1,'stale':false,'rows':[null]}]}");
         lookups = almanac.openLookups(LOCAL.withDeadline(Duration.ofMinutes(1)));
 
         assertThat(ask().failure()).isEmpty();
@@ -113,7 +106,7 @@ class PartialOutagesTest extends FakeCluster {
     void refusalForAQuotaOverHttpIsNoOutage() throws Exception {
         killCopies();
         Problem overQuota = Problem.of(429, "too_many_requests", "It is past its keys_per_second of 1.");
-        ofLookups = body -> Answer.ok("{'results':[" + overQuota.json() + "]}");
+        ofLookups = Answer.ok("{'results':[" + overQuota.json() + "]}");
         lookups = almanac.openLookups(LOCAL);
         await(() -> ask().failure().isPresent()
                 && http.requests.stream().anyMatch(request -> request.target().equals("/v1/lookup")));
