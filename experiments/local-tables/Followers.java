@@ -3,13 +3,14 @@ import almanac.client.*;
 /**
  * Many clients keep tables local while a command, such as the main job, loads the cluster. Each has a table that all share and twelve of
  * three tenants. Those are edited and replaced, and every answer is checked at its version. Arguments: the URLs, the admin token, the
- * clients, and the command.
+ * clients, and the command. The last line is the verdict.
  */
 static final int TENANTS = 300;
 
 final LongAdder checked = new LongAdder(), local = new LongAdder(), stale = new LongAdder(), wrong = new LongAdder(), writes = new LongAdder();
 final Map<String, LongAdder> failures = new ConcurrentHashMap<>();
-volatile boolean isWriting = true, isReading = true;
+final long startNanos = System.nanoTime();
+volatile boolean isRunning = true;
 
 /** Every value names its table and key. An empty one stands for a deleted row. */
 final class Model {
@@ -77,19 +78,29 @@ final class Model {
 record Client(Lookups lookups, List<Model> tables, long[] versions) {}
 
 void main(String[] arguments) throws Exception {
+    // A write without an outcome would leave the model in doubt, so any error ends the program.
+    Thread.setDefaultUncaughtExceptionHandler((_, error) -> {
+        error.printStackTrace();
+        ProcessHandle.current().children().forEach(ProcessHandle::destroy);
+        end("FAILED with " + error, 3);
+    });
     Almanac admin = Almanac.connect(arguments[0], arguments[1]);
     IntStream.rangeClosed(0, TENANTS).forEach(tenant -> admin.createTenant("crowd" + tenant));
     Model shared = new Model(admin.table("crowd" + TENANTS, "shared"), 10_000);
     List<Model> small = IntStream.range(0, 4 * TENANTS).parallel().mapToObj(at -> new Model(admin.table("crowd" + at / 4, "t" + at % 4), 100)).toList();
+    say("the tables are made");
+    // Each of these ends with a node's next word that the client is current, so they are awaited together.
+    List<CompletableFuture<Void>> loads = new ArrayList<>();
     List<Client> clients = IntStream.range(0, Integer.parseInt(arguments[2])).mapToObj(number -> {
         Lookups lookups = Almanac.connect(arguments[0], arguments[1]).openLookups(LookupOptions.LOCAL.withThreads(1));
         List<Model> tables = Stream.concat(Stream.of(shared), small.stream().skip(12 * number % small.size()).limit(12)).toList();
-        tables.stream().map(model -> model.table.name().tenant()).distinct().forEach(tenant -> lookups.keepLocal(tenant).join());
+        tables.stream().map(model -> model.table.name().tenant()).distinct().forEach(tenant -> loads.add(lookups.keepLocal(tenant)));
         return new Client(lookups, tables, new long[tables.size()]);
     }).toList();
-    List<Thread> writers = List.of(repeat(() -> isWriting, 100, shared::write),
-            repeat(() -> isWriting, 10, random -> small.get(random.nextInt(small.size())).write(random)));
-    Thread reader = repeat(() -> isReading, 100, random -> clients.forEach(client -> {
+    loads.forEach(CompletableFuture::join);
+    say(clients.size() + " clients have their tables");
+    List<Thread> writers = List.of(repeat(100, shared::write), repeat(10, random -> small.get(random.nextInt(small.size())).write(random)));
+    Thread reader = repeat(100, random -> clients.forEach(client -> {
         int table = random.nextInt(client.tables.size());
         long version = client.tables.get(table).check(client.lookups, random.ints(10, 0, 30).toArray());
         if (version > 0 && version < client.versions[table]) {
@@ -98,19 +109,34 @@ void main(String[] arguments) throws Exception {
         client.versions[table] = Math.max(version, client.versions[table]);
     }));
     int exit = new ProcessBuilder(List.of(arguments).subList(3, arguments.length)).inheritIO().start().waitFor();
-    isWriting = isReading = false;
+    say("the command has ended with " + exit);
+    isRunning = false;
     for (Thread thread : List.of(writers.get(0), writers.get(1), reader)) {
         thread.join();
     }
+    say("meanwhile " + takeCounts());
+    // A local table may answer from 5 s ago.
     Thread.sleep(6000);
-    clients.forEach(client -> client.tables.forEach(model -> {
+    clients.parallelStream().forEach(client -> client.tables.forEach(model -> {
         if (model.check(client.lookups, IntStream.range(0, model.rows.size()).toArray()) != model.version) {
             report(model.table.name() + " never reached " + model.version);
         }
     }));
-    IO.println("followers: %d clients, %s writes, %s answers (%s local, %s stale), %s wrong, failures %s"
-            .formatted(clients.size(), writes, checked, local, stale, wrong, failures));
+    end(wrong.sum() > 0 ? "WRONG" : "RIGHT", exit);
+}
+
+void end(String verdict, int exit) {
+    say("then " + takeCounts());
+    say("%s, with %s wrong after %s writes, and failed lookups %s".formatted(verdict, wrong, writes, failures));
     System.exit(wrong.sum() > 0 ? 1 : exit);
+}
+
+String takeCounts() {
+    return "%d answers (%d local, %d stale)".formatted(checked.sumThenReset(), local.sumThenReset(), stale.sumThenReset());
+}
+
+void say(String text) {
+    IO.println("followers at %d s: %s".formatted((System.nanoTime() - startNanos) / 1_000_000_000, text));
 }
 
 void report(String finding) {
@@ -120,14 +146,9 @@ void report(String finding) {
     }
 }
 
-/** A write without an outcome would leave the model in doubt, so any error ends the program. */
-Thread repeat(BooleanSupplier goesOn, long pauseMillis, Consumer<RandomGenerator> step) {
-    return Thread.ofPlatform().uncaughtExceptionHandler((_, error) -> {
-        error.printStackTrace();
-        ProcessHandle.current().children().forEach(ProcessHandle::destroy);
-        System.exit(3);
-    }).start(() -> {
-        for (Random random = new Random(); goesOn.getAsBoolean(); LockSupport.parkNanos(pauseMillis * 1_000_000)) {
+Thread repeat(long pauseMillis, Consumer<RandomGenerator> step) {
+    return Thread.ofPlatform().start(() -> {
+        for (Random random = new Random(); isRunning; LockSupport.parkNanos(pauseMillis * 1_000_000)) {
             step.accept(random);
         }
     });
