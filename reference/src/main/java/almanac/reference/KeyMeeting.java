@@ -39,7 +39,8 @@ final class KeyMeeting {
 
     private Deletion deletion;
 
-    KeyMeeting(String key, Edited before, Incoming incoming, boolean isSpared) {
+    /** @param isKept whether a merge makes the file's row differ from the one that was sent */
+    KeyMeeting(String key, Edited before, Incoming incoming, boolean isKept, @Nullable Map<String, String> sent) {
         this.before = before;
         this.incoming = incoming;
         fileRow = incoming.file().row(key);
@@ -49,7 +50,10 @@ final class KeyMeeting {
             counts.add(Count.REBASED);
         }
         result = switch (incoming.way()) {
-            case Upload upload -> isSpared ? spare() : upload(upload);
+            case Upload upload ->
+                isKept && upload.earlier() != Earlier.SEEN && upload.earlier() != Earlier.OVERWRITTEN
+                        ? spare()
+                        : upload(upload, isKept ? sent : fileRow);
             case Restore(Map<String, Edited> edits) -> restore(edits.getOrDefault(key, Edited.not(fileRow)));
         };
     }
@@ -105,10 +109,11 @@ final class KeyMeeting {
         }
     }
 
-    private Edited upload(Upload upload) {
+    private Edited upload(Upload upload, @Nullable Map<String, String> sent) {
         Map<String, Place> ended = new TreeMap<>();
         earlier.forEach((name, place) -> {
-            if (upload.earlier() == Earlier.SEEN && place.has(inFile(name))) {
+            if (upload.earlier() == Earlier.SEEN
+                    && place.has(sent == null ? null : Objects.requireNonNullElse(Place.valueIn(sent, name), ""))) {
                 held.put(name, place.leftAlone(inFile(name)));
             } else if (upload.earlier() == Earlier.SEEN || upload.earlier() == Earlier.OVERWRITTEN) {
                 ended.put(name, place);

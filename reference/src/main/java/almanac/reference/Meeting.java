@@ -29,19 +29,19 @@ public final class Meeting {
 
     /** For a merge, whose file is the previous one with its rows put in. Only the keys that it names meet their edits. */
     public Meeting(Map<String, Edited> before, Incoming incoming, Predicate<String> named) {
-        this(before, incoming, named, Set.of(), Set.of());
+        this(before, incoming, named, Set.of(), incoming.file());
     }
 
     /**
      * @param kept the keys in which a merge makes a replace's rows differ from its file, so that its sender has not sent them
-     * @param spared those of them whose merges are from before the base
+     * @param sent its file as it was sent
      */
     public Meeting(
             Map<String, Edited> before,
             Incoming incoming,
             Predicate<String> named,
             Set<String> kept,
-            Set<String> spared) {
+            Incoming.Rows sent) {
         this.incoming = incoming;
         if (incoming.way() instanceof Restore(Map<String, Edited> restored)) {
             edits.putAll(restored);
@@ -52,7 +52,11 @@ public final class Meeting {
                 return;
             }
             KeyMeeting meeting = new KeyMeeting(
-                    key, edited, kept.contains(key) ? fromStranger(incoming) : incoming, spared.contains(key));
+                    key,
+                    edited,
+                    kept.contains(key) ? fromStranger(incoming) : incoming,
+                    kept.contains(key),
+                    sent.row(key));
             edits.put(key, meeting.result);
             meeting.counts.forEach(count -> keys(counted, count).add(key));
             meeting.openCounts.removeAll(meeting.counts);
@@ -65,7 +69,7 @@ public final class Meeting {
         edits.values().removeIf(edited -> !edited.isHeld() && edited.met().isEmpty());
     }
 
-    /** No two replaces with one base are committed, so no other has that sender. A row that is met again settles nothing by time. */
+    /** No two replaces with one base are committed, so no other has that sender. */
     private static Incoming fromStranger(Incoming incoming) {
         return incoming.way() instanceof Upload upload
                 ? new Incoming(
@@ -75,7 +79,7 @@ public final class Meeting {
                         new Upload(
                                 upload.earlier(),
                                 upload.nowMillis(),
-                                Long.MAX_VALUE,
+                                upload.settleMillis(),
                                 "a merge after " + incoming.base()))
                 : incoming;
     }

@@ -38,7 +38,6 @@ public final class MergeMeeting {
     private final Map<String, Merges.Row> standing = new HashMap<>();
 
     private final Set<String> kept = new TreeSet<>();
-    private final Set<String> spared = new TreeSet<>();
     private final Map<String, Merges.Row> overwritten = new TreeMap<>();
     private final Set<String> mayBeUncounted = new TreeSet<>();
 
@@ -65,9 +64,6 @@ public final class MergeMeeting {
             if (differs) {
                 kept.add(key);
             }
-            if (differs && terms.protects(row)) {
-                spared.add(key);
-            }
         }
         if (!isLater && !kept.contains(key) && !Objects.equals(result.apply(row), sent)) {
             overwritten.put(key, row);
@@ -92,9 +88,8 @@ public final class MergeMeeting {
         return kept;
     }
 
-    /** Those of them whose edits stay exactly as they are. */
-    public Set<String> spared() {
-        return spared;
+    public @Nullable Map<String, String> sent(String key) {
+        return file.row(key);
     }
 
     public Set<String> overwritten() {

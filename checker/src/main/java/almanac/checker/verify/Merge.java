@@ -255,7 +255,7 @@ final class Merge {
                 new Incoming(file.columns(), file::row, base, way),
                 named,
                 mergesMet().kept(),
-                mergesMet().spared());
+                mergesMet()::sent);
     }
 
     @Nullable

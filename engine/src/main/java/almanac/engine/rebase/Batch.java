@@ -151,9 +151,10 @@ final class Batch {
     }
 
     /** What the upload has made of the current key's merge. */
-    Fate.Merge merge() {
+    @Nullable
+    Fate merge() {
         Value fate = found.merges().has(index) ? found.merges().get(index) : null;
-        return fate == null ? Fate.Merge.NONE : Fate.decode(fate).merge();
+        return fate == null ? null : Fate.decode(fate);
     }
 
     private void show(Values keyed, @Nullable Rows rows, ValueAt row) {

@@ -8,7 +8,6 @@ import almanac.format.keyed.Entry;
 import almanac.format.keyed.EntryBytes;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.ValueAt;
-import almanac.format.rule.Fate;
 import almanac.format.rule.RebaseRule;
 import almanac.format.rule.Terms;
 import almanac.format.rule.Trace;
@@ -114,7 +113,7 @@ final class Meetings {
         if (corrects || (batch.earlier.exists() && !isLeftByReplace(batch.earlier))) {
             ValueAt entry = corrects ? batch.entry : batch.earlier;
             earlierRule
-                    .beside(corrects ? Fate.Merge.NONE : batch.merge())
+                    .beside(corrects ? null : batch.merge())
                     .meet(
                             entry,
                             batch.notes,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.rebase.MergedRows;
 import almanac.reference.MergeMeeting;
 import almanac.reference.Merges;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -29,8 +30,8 @@ record Merging(Merges after, Merges saved, Merges hidden, Set<String> superseded
         return meeting == null ? Set.of() : meeting.overwritten();
     }
 
-    Set<String> spared() {
-        return meeting == null ? Set.of() : meeting.spared();
+    Map<String, String> sent(String key) {
+        return meeting == null ? null : meeting.sent(key);
     }
 
     void check(MergedRows counts) {

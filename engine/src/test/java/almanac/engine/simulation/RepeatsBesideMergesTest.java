@@ -24,6 +24,38 @@ class RepeatsBesideMergesTest {
     private static final String OLD = "x".repeat(40);
 
     @Test
+    void fileWithABaseEndsOnlyTheEditsThatItContradictsWhateverWasMergedSince() {
+        Scene.small(scene -> {
+            scene.replace("", "id,price", "jug,12", "mug,12", "pan,12", "pot,1");
+            scene.patch("jug", "price=9");
+            scene.patch("mug", "price=9");
+            long base = scene.delete("pan");
+            scene.replace("mode=merge", "id,price", "jug,13", "mug,13", "pan,13");
+
+            scene.replace("on_conflict=rebase&base=" + base, "id,price", "jug,9", "mug,5", "pot,2");
+
+            assertThat(scene.rows()).containsExactly("jug,9", "mug,13", "pot,2");
+        });
+    }
+
+    @Test
+    void clashOfAMergeIsNotDecidedAgainByAnOpenReplace() {
+        for (String onClash : List.of("refuse", "file")) {
+            Scene.small(scene -> {
+                scene.replace("", "id,price", "jug,12");
+                scene.patch("jug", "price=9");
+                Scene.OpenUpload agreeing = scene.open("on_clash=" + onClash, "id,price", "jug,9");
+                scene.replace("mode=merge", "id,price", "jug,13");
+
+                assertThat(agreeing.finish().edits().clashes()).isZero();
+
+                assertThat(scene.rows()).containsExactly("jug,9");
+                assertThat(new ScriptedTable(scene).clashing()).containsExactly("jug");
+            });
+        }
+    }
+
+    @Test
     void rowOfOneMergeSettlesNoEditThoughAnOpenReplaceMeetsItAgain() {
         Scene.small(scene -> {
             scene.replace("", "id,price", "jug,12", "mug,4");

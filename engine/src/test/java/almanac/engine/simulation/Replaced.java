@@ -85,7 +85,7 @@ final class Replaced {
         this.incoming = incoming;
         this.named = isMerge ? merging.saved().byKey()::containsKey : _ -> true;
         terms = new Incoming(incoming.columns(), incoming.file()::get, base, way);
-        meeting = new Meeting(before.edited(), terms, named, merging.kept(), merging.spared());
+        meeting = new Meeting(before.edited(), terms, named, merging.kept(), merging::sent);
     }
 
     long base() {
@@ -222,7 +222,7 @@ final class Replaced {
                                 ? "restoring " + incoming.edited().get(key)
                                 : terms.way(),
                         merging.after().byKey().get(key),
-                        merging.spared().contains(key) ? ", which spares its edits" : "");
+                        merging.kept().contains(key) ? ", which is kept" : "");
     }
 
     @Override

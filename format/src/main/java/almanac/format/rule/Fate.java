@@ -34,7 +34,7 @@ public record Fate(
         NONE,
         /** One from before the base makes the row differ from the file's, which is {@code before}. The key's edits stay as they are. */
         KEPT_EARLIER,
-        /** The same of one from after the base. The key's edits meet its row. */
+        /** The same of one from after the base. */
         KEPT_LATER,
         OVERWRITTEN
     }

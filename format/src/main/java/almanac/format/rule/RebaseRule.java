@@ -57,6 +57,9 @@ public final class RebaseRule {
     private boolean isLeaving;
     private boolean isOfLaterMerge;
 
+    /** The upload's own row, where a later merge's has taken its place. */
+    private @Nullable Row sent;
+
     /** By the upload's places, from the row's on: the note that each is left with, and whether the file agrees. */
     private final Note[] notes;
 
@@ -108,12 +111,15 @@ public final class RebaseRule {
     }
 
     /**
-     * For the next keys, whose rows a merge may make differ from the file's. Beside one from before the base, the edits stay exactly
-     * as they are. They meet the row of a later one, but not as a row that this upload's sender has sent.
+     * For the next keys, whose rows a merge may make differ from the file's. Their edits have met that merge, and stay exactly as they
+     * are, unless the upload overwrites them, or declares its base and contradicts them with the row that it has sent.
      */
-    public RebaseRule beside(Fate.Merge merge) {
-        isLeaving = merge == Fate.Merge.KEPT_EARLIER;
-        isOfLaterMerge = merge == Fate.Merge.KEPT_LATER;
+    public RebaseRule beside(@Nullable Fate merged) {
+        boolean isKept = merged != null && merged.keptMerged();
+        isLeaving = isKept && terms.earlier() == Terms.Earlier.STAND;
+        isOfLaterMerge = isKept && !isLeaving;
+        Row own = merged != null && isOfLaterMerge ? merged.before() : null;
+        sent = own == null ? null : Row.decode(verdicts.shown.stored(own.encode()), sources.length);
         return this;
     }
 
@@ -342,7 +348,8 @@ public final class RebaseRule {
             return Verdict.STAYS;
         }
         if (leaves || terms.earlier() != Terms.Earlier.STAND) {
-            if (!leaves && (!agrees || terms.earlier() != Terms.Earlier.STAY_IF_REPEATED)) {
+            boolean isRepeated = isOfLaterMerge ? wasSent(place, edit) : agrees;
+            if (!leaves && (!isRepeated || terms.earlier() != Terms.Earlier.STAY_IF_REPEATED)) {
                 return Verdict.ENDS;
             }
             if (former != null) {
@@ -355,8 +362,7 @@ public final class RebaseRule {
         }
         if (agrees) {
             long agreedMillis = note.agrees() ? Math.min(note.agreedMillis, terms.nowMillis()) : terms.nowMillis();
-            // A later merge's row has met the edit already, and is no second file.
-            if (note.agrees() && maySettle && !isOfLaterMerge) {
+            if (note.agrees() && maySettle) {
                 if (terms.nowMillis() - agreedMillis >= terms.settleMillis()) {
                     return Verdict.SETTLES;
                 }
@@ -367,7 +373,7 @@ public final class RebaseRule {
         }
         boolean asBefore = compared.wasBefore(fresh.bytes, file);
         boolean goesBack = (note.agrees() && asBefore) || note.agreedBy.wasFormer(fresh.bytes, file);
-        boolean isOfSender = !isOfLaterMerge && terms.sender() != Terms.NOBODY;
+        boolean isOfSender = terms.sender() != Terms.NOBODY;
         if (!goesBack && isOfSender && note.agreedBy.includes(terms.sender()) && maySettle) {
             return Verdict.SETTLES;
         }
@@ -378,6 +384,14 @@ public final class RebaseRule {
         next.clash = true;
         next.agreedBy = goesBack || !maySettle ? Agreed.NOBODY : note.interrupted();
         return terms.onClash() == Terms.OnClash.FILE ? Verdict.ENDS : Verdict.STAYS;
+    }
+
+    private boolean wasSent(int place, long edit) {
+        if (sent == null || place == Notes.ROW) {
+            return (sent == null) == (edit == Span.ABSENT);
+        }
+        byte[] cell = sent.cells()[place];
+        return Places.same(cell, Span.of(0, cell.length), now.bytes, edit);
     }
 
     /** With the sender of the row that agrees. Nearly all places have the same senders, so the last answer is kept. */
