@@ -39,6 +39,19 @@ class RepeatsBesideMergesTest {
     }
 
     @Test
+    void soItEndsTheDeletionOfAKeyThatNoOtherFileHas() {
+        Scene.small(scene -> {
+            scene.replace("", "id,price", "jug,12");
+            long base = scene.delete("pan");
+            scene.replace("mode=merge&delete_column=gone", "id,price,gone", "pan,,1");
+
+            scene.replace("on_conflict=rebase&base=" + base, "id,price", "jug,12", "pan,3");
+
+            assertThat(new ScriptedTable(scene).held(false)).isEmpty();
+        });
+    }
+
+    @Test
     void clashOfAMergeIsNotDecidedAgainByAnOpenReplace() {
         for (String onClash : List.of("refuse", "file")) {
             Scene.small(scene -> {

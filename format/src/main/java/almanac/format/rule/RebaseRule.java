@@ -422,7 +422,8 @@ public final class RebaseRule {
         if (keyWasAbsent && !freshHasKey() && !repeats) {
             notes[0].setBlank(now.version);
             agreeing[0] = true;
-            boolean ends = terms.earlier() == Terms.Earlier.END || terms.earlier() == Terms.Earlier.GIVE_WAY;
+            boolean ends =
+                    terms.earlier() == Terms.Earlier.END || terms.earlier() == Terms.Earlier.GIVE_WAY || sent != null;
             return ends && now.version <= terms.base() ? Verdict.ENDS : Verdict.STAYS;
         }
         boolean maySettle = !keyWasAbsent && uploadsWithKey < UPLOADS_THAT_FIX_A_DELETION;
