@@ -47,6 +47,8 @@ final class Faults {
             case SURGE -> new Surge(scene).run();
             case PURGE -> new ErasureFaults(scene).purge();
             case DELETE_TENANT -> new ErasureFaults(scene).deleteTenant();
+            case POWER_CUT, POWER_CUT_ROLE, POWER_CUT_ALL, POWER_CUT_AT_COMMIT -> new PowerCuts(scene).cut(kind);
+            case FORCED_START -> new ForcedStart(scene).run();
             case FAULT_IN_INDEX, FAULT_IN_REBASE -> afterLastByte(kind, victims(kind));
             case KILL_IN_FOLD -> killInFold();
             case DAMAGE_POINTER -> damagePointer();

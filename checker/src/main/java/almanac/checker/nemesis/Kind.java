@@ -51,6 +51,11 @@ public enum Kind {
     SURGE,
     PURGE,
     DELETE_TENANT,
+    POWER_CUT,
+    POWER_CUT_ROLE,
+    POWER_CUT_ALL,
+    POWER_CUT_AT_COMMIT,
+    FORCED_START,
     DRAIN,
     REPLACE_SERVE,
     REPLACE_WORKER,
@@ -79,9 +84,11 @@ public enum Kind {
     RECOVER,
     INTERRUPTED_RECOVER;
 
-    /** A round of all kinds that one release is enough for, in which the quick ones come more often. */
+    /** A round of all kinds that can be mixed and that one release is enough for, in which the quick ones come more often. */
     public static final List<Kind> ROUND = Stream.of(
-                    Stream.of(values()).filter(kind -> !kind.needsNextRelease()).toList(),
+                    Stream.of(values())
+                            .filter(kind -> !kind.needsNextRelease() && !kind.needsOwnRun())
+                            .toList(),
                     List.of(KILL, KILL, KILL, PAUSE, PAUSE, PAUSE, PAUSE, EMPTY, EMPTY, ROLL_BACK, ROLL_BACK),
                     List.of(FLIP, DAMAGE_COPY, KILL_AT_COMMIT, KILL_AT_COMMIT, STOP, STOP))
             .flatMap(List::stream)
@@ -112,6 +119,11 @@ public enum Kind {
 
     private boolean needsNextRelease() {
         return this == UPGRADE || this == UPGRADE_UNDER_FAULTS;
+    }
+
+    /** Other faults move the folders that a power cut has made mount points, and a forced start ends the workload. */
+    private boolean needsOwnRun() {
+        return compareTo(POWER_CUT) >= 0 && compareTo(FORCED_START) <= 0;
     }
 
     boolean erases() {

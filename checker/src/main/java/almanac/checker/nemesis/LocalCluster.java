@@ -7,6 +7,7 @@ import almanac.checker.workload.Cluster.Node;
 import almanac.checker.workload.Http;
 import almanac.checker.workload.Http.Message;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -34,6 +36,7 @@ public final class LocalCluster implements AutoCloseable {
     private final List<String> options;
     private final Http http;
     private final DiskErrors diskErrors;
+    private final Volumes volumes = new Volumes(this);
     private final Map<Path, ProcessHandle> processes = new ConcurrentHashMap<>();
     private final @Nullable S3Relay s3;
     private final AtomicInteger commands = new AtomicInteger();
@@ -144,6 +147,10 @@ public final class LocalCluster implements AutoCloseable {
 
     DiskErrors diskErrors() {
         return diskErrors;
+    }
+
+    Volumes volumes() {
+        return volumes;
     }
 
     Optional<S3Relay> s3() {
@@ -278,6 +285,10 @@ public final class LocalCluster implements AutoCloseable {
         almanac(List.of("cluster", "format", "--cluster=" + file(), "--id=" + node.id()), List.of());
     }
 
+    void force(Node node) throws IOException, InterruptedException {
+        almanac(List.of("cluster", "force", "--cluster=" + file(), "--id=" + node.id()), List.of("--accept-data-loss"));
+    }
+
     void start(Node node) throws IOException {
         start(node, file());
     }
@@ -321,6 +332,12 @@ public final class LocalCluster implements AutoCloseable {
 
     void signal(Node node, String signal) throws IOException, InterruptedException {
         signal(process(node), signal);
+    }
+
+    /** All at one moment. */
+    void signal(List<Node> nodes, String signal) throws IOException, InterruptedException {
+        String pids = nodes.stream().map(node -> " " + process(node).pid()).collect(Collectors.joining());
+        run(List.of("bash", "-c", "kill -" + signal + pids));
     }
 
     void stutter(Node node, Duration time) throws IOException, InterruptedException {
@@ -471,5 +488,12 @@ public final class LocalCluster implements AutoCloseable {
         ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
         processes.values().forEach(ProcessHandle::destroyForcibly);
         http.close();
+        try {
+            volumes.unmountAll();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 }

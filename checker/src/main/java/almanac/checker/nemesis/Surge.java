@@ -49,6 +49,7 @@ final class Surge {
     private static final Duration LENGTH = Duration.ofSeconds(4);
 
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final int SETTLE_SECONDS = 60;
 
     /** Each round is answered 1, 0 and PONG, so a reply that is out of its place shows. */
     private static final String ROUND = "EXISTS surge/flags:first\r\nEXISTS surge/flags:never\r\nPING\r\n";
@@ -183,26 +184,33 @@ final class Surge {
                 .map(Map.Entry::getKey)
                 .findAny()
                 .orElse("unused-" + scene.nowMicros());
-        Reply other = http.send(node, put(table, "other", refused), TIMEOUT);
-        if (other.status() == 422) {
-            broken.add("a refusal bound the key " + refused);
-        }
+        Reply other = settle(http, node, put(table, "other", refused));
         if (other.status() != 200) {
+            broken.add(other.status() == 422 ? "a refusal bound the key " + refused : "the next edit got " + other);
             return;
         }
         List<String> all = List.copyOf(told.keySet());
         for (int from = 0; from < all.size(); from += KEYS_PER_LOOKUP) {
             List<String> keys = all.subList(from, Math.min(all.size(), from + KEYS_PER_LOOKUP));
             Object lookup = Map.of("keys", keys, "min_version", other.json().path("version"));
-            Reply found = http.send(
-                    node, withBody("POST", pathOf(table) + "/lookup", Json.MAPPER.writeValueAsString(lookup)), TIMEOUT);
-            for (int index = 0; found.status() == 200 && index < keys.size(); index++) {
+            Reply found = settle(
+                    http, node, withBody("POST", pathOf(table) + "/lookup", Json.MAPPER.writeValueAsString(lookup)));
+            if (found.status() != 200) {
+                broken.add("the lookup of its edits got " + found);
+                return;
+            }
+            for (int index = 0; index < keys.size(); index++) {
                 boolean isThere = !found.json().path("rows").path(index).isNull();
                 if (!Boolean.valueOf(isThere).equals(told.get(keys.get(index)))) {
                     broken.add("the edit " + keys.get(index) + (isThere ? " was refused, and saved" : " was lost"));
                 }
             }
         }
+    }
+
+    /** The backlog may still be clearing. */
+    private static Reply settle(Http http, Node node, Message message) {
+        return Reply.await(SETTLE_SECONDS, () -> http.send(node, message, TIMEOUT), Reply::isFinal);
     }
 
     /** It sends as fast as the node reads, and never waits for a reply. */
@@ -214,7 +222,9 @@ final class Surge {
             OutputStream commands = socket.getOutputStream();
             BufferedReader replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
             commands.write(("AUTH " + cluster.adminToken() + "\r\n").getBytes(UTF_8));
-            if (!"+OK".equals(replies.readLine())) {
+            String greeting = replies.readLine();
+            if (!"+OK".equals(greeting)) {
+                scene.missed(Kind.SURGE, "its AUTH got " + greeting);
                 return;
             }
             var _ = clients.submit(() -> {

@@ -56,8 +56,14 @@ public sealed interface Entry {
     /** The cluster was destroyed, and all later calls went to one that was made from a backup. */
     record Recovered(long backupStartMicros, long backupEndMicros, long lostMicros) implements Entry {}
 
-    /** Something that was asked of an erased table, with the answer that was due and the one that came. */
-    record Probe(String what, String expected, String got, long micros) implements Entry {}
+    /** Something that was asked outside the tables' model, with the answer that was due and the one that came. */
+    record Probe(Topic topic, String what, String expected, String got, long micros) implements Entry {}
+
+    enum Topic {
+        ERASURE,
+        LOCAL_CLIENT,
+        FORCED_START
+    }
 
     enum Step {
         /** A request whose reply gives a write's outcome. */

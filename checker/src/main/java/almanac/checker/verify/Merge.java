@@ -131,14 +131,6 @@ final class Merge {
                         .anyMatch(later -> later.base() < base && later.count("superseded_rows") > 0);
     }
 
-    /** Whether it undoes a merge, and the merges since have overlapped. Before level 7 nothing records what those left out. */
-    boolean followsOverlappingMerges() {
-        return mergesAfterUndoneMerge().anyMatch(later -> {
-            Long previous = model.savedMerges.lowerKey(later.version());
-            return later.base() < Objects.requireNonNull(previous);
-        });
-    }
-
     private Stream<Write> mergesAfterUndoneMerge() {
         return request instanceof Request.Undo && model.savedMerges.containsKey(base)
                 ? laterMerges().stream()

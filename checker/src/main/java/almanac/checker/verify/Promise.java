@@ -1,5 +1,7 @@
 package almanac.checker.verify;
 
+import almanac.checker.record.Entry.Topic;
+
 /** What Almanac promises, as far as a client can tell. */
 public enum Promise {
     SAVED("Each table ends as its acknowledged writes leave it"),
@@ -39,12 +41,22 @@ public enum Promise {
     NO_VERSION_TWICE("A recovered cluster gives out no version of the lost one"),
     REVOKED("A revoked token stays revoked"),
     ERASED("A purge or a tenant's deletion ends, keeps what it should, and leaves no way back"),
+    LOCAL_GOES_ON("A process with local tables keeps running, and comes to answer for each table"),
+    FORCED_START("After a forced start, nodes and followers agree on a past state, and give up what was lost"),
     RECOVERY("After a fault all nodes run, and become ready and safe to stop");
 
     final String text;
 
     Promise(String text) {
         this.text = text;
+    }
+
+    static Promise of(Topic topic) {
+        return switch (topic) {
+            case ERASURE -> ERASED;
+            case LOCAL_CLIENT -> LOCAL_GOES_ON;
+            case FORCED_START -> FORCED_START;
+        };
     }
 
     /** Whether a check of it holds even if the model lacks some writes. */
@@ -67,6 +79,7 @@ public enum Promise {
                     EDITS_GO_ON,
                     ZONE_MAY_BE_LOST,
                     OWN_SIDE,
+                    LOCAL_GOES_ON,
                     RECOVERY -> Finding.Kind.UNANSWERED;
             default -> Finding.Kind.WRONG;
         };

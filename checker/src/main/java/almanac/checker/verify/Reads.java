@@ -223,7 +223,8 @@ final class Reads {
                         () -> "The count of rows never became right: " + read));
         finals.stream()
                 .filter(read -> read.request() instanceof Lookup)
-                .collect(Collectors.toMap(Call::node, read -> read, (_, later) -> later))
+                .collect(Collectors.toMap(
+                        read -> List.of(read.node(), read.request()), read -> read, (_, later) -> later))
                 .forEach((_, read) -> report.check(
                         Promise.CATCH_UP,
                         read.status() == 200

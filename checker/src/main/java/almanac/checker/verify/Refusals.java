@@ -58,7 +58,6 @@ final class Refusals {
                         && (new Merge(model, request, base, last).hasRival()
                                 || new Merge(model, request, base, last).undoesRepeat()
                                 || any(base, last, before -> new Merge(model, request, base, before).hasUnfitMerge())
-                                || new Merge(model, request, base, last).followsOverlappingMerges()
                                 || last > base && (write.options().refusesEdits() || !model.exists(base))
                                 || editsConflict(write, base, last));
             case "schema_mismatch" ->

@@ -65,7 +65,8 @@ public final class Verifier {
         only(Recovery.class, record)
                 .forEach(recovery -> report.check(Promise.RECOVERY, recovery.whole(), recovery::toString));
         only(Entry.Probe.class, record)
-                .forEach(probe -> report.check(Promise.ERASED, probe.expected().equals(probe.got()), probe::toString));
+                .forEach(probe ->
+                        report.check(Promise.of(probe.topic()), probe.expected().equals(probe.got()), probe::toString));
         only(Entry.Missed.class, record)
                 .forEach(missed -> report.saw("missed: " + missed.kind() + ", since " + missed.reason()));
         Outages.check(only(Fault.class, record), calls, report);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Digest;
 import almanac.checker.record.Entry.Probe;
+import almanac.checker.record.Entry.Topic;
 import almanac.checker.record.Json;
 import almanac.checker.record.Keying;
 import almanac.checker.record.Recorder;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Erasures implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final long OUTCOME_MICROS = 180_000_000;
+    private static final int OUTCOME_SECONDS = 180;
     private static final long ERASED_MICROS = 300_000_000;
     private static final int DELETED_ROWS = 60;
     private static final int FOLLOWING_SECONDS = 180;
@@ -152,7 +152,8 @@ public final class Erasures implements AutoCloseable {
     /** The row is back unless the purge came first, and the patch tells which. */
     private void bringBack(String key) {
         edit("clear", List.of(key));
-        Reply reply = settle(keyed(Message.of("PATCH", table + "/rows/" + Session.encode(key), Map.of("a", "back"))));
+        Reply reply = settle(Message.of("PATCH", table + "/rows/" + Session.encode(key), Map.of("a", "back"))
+                .withNewKey());
         if (reply.status() == 200) {
             Map<String, String> row = new HashMap<>(requireNonNull(file.row(key)));
             row.put("a", "back");
@@ -166,7 +167,7 @@ public final class Erasures implements AutoCloseable {
 
     /** May run beside {@link #editWhile}. */
     public void purge() {
-        Message purge = keyed(Message.of("POST", table + "/purge"));
+        Message purge = Message.of("POST", table + "/purge").withNewKey();
         Reply first = settle(purge);
         expect("A purge", 200, first.status());
         expect("A purge that is sent again", first, settle(purge));
@@ -195,7 +196,7 @@ public final class Erasures implements AutoCloseable {
             expect(
                     "An undo of a purged column's removal",
                     410,
-                    settle(keyed(undoOfRemoval)).status());
+                    settle(undoOfRemoval.withNewKey()).status());
         }
         edit("clear", deleted(Sequel.CLEARED));
         cleared.addAll(deleted(Sequel.CLEARED));
@@ -230,7 +231,8 @@ public final class Erasures implements AutoCloseable {
         expect(
                 "A write with a deleted tenant's token",
                 401,
-                settle(keyed(create).with("Authorization", "Bearer " + token)).status());
+                settle(create.withNewKey().with("Authorization", "Bearer " + token))
+                        .status());
         expect("A deleted tenant's table", 404, settle(Message.of("GET", table)).status());
         checkNoWayBack();
         long before = version.get();
@@ -354,7 +356,7 @@ public final class Erasures implements AutoCloseable {
     }
 
     private Reply write(Message message) {
-        Reply reply = settle(keyed(message));
+        Reply reply = settle(message.withNewKey());
         expect(message.method() + " " + message.path(), 200, reply.status() == 200 ? 200 : reply);
         version.accumulateAndGet(versionOf(reply), Math::max);
         return reply;
@@ -364,29 +366,17 @@ public final class Erasures implements AutoCloseable {
         return reply.json().path("version").asLong(0);
     }
 
-    private static Message keyed(Message message) {
-        return message.with("Idempotency-Key", UUID.randomUUID().toString());
-    }
-
     private Reply settle(Message message) {
         return settle(node -> http.send(node, message, TIMEOUT));
     }
 
     private Reply settle(Function<Node, Reply> attempt) {
-        long endMicros = recorder.nowMicros() + OUTCOME_MICROS;
-        while (true) {
-            Reply reply = attempt.apply(Session.pick(random, cluster.nodes()));
-            int status = reply.status();
-            boolean open = status == 0 || status == 408 || status == 429 || status > 500;
-            if (!open || recorder.nowMicros() > endMicros) {
-                return reply;
-            }
-            Session.pause(100);
-        }
+        return Reply.await(OUTCOME_SECONDS, () -> attempt.apply(Session.pick(random, cluster.nodes())), Reply::isFinal);
     }
 
     private void expect(String what, Object expected, Object got) {
-        recorder.add(new Probe(table + ": " + what, expected.toString(), got.toString(), recorder.nowMicros()));
+        recorder.add(new Probe(
+                Topic.ERASURE, table + ": " + what, expected.toString(), got.toString(), recorder.nowMicros()));
     }
 
     @Override

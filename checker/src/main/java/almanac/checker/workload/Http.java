@@ -12,11 +12,14 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -45,6 +48,23 @@ public final class Http implements AutoCloseable {
             return of(status, Map.of("stale", failure.problem().stale(), "error", error));
         }
 
+        /** Repeats an attempt until its reply is good or so many seconds have passed, and returns the last reply. */
+        public static Reply await(int seconds, Supplier<Reply> attempt, Predicate<Reply> good) {
+            long endNanos = System.nanoTime() + seconds * 1_000_000_000L;
+            while (true) {
+                Reply reply = attempt.get();
+                if (good.test(reply) || System.nanoTime() - endNanos > 0) {
+                    return reply;
+                }
+                Session.pause(100);
+            }
+        }
+
+        /** Whether another attempt would be pointless. */
+        public boolean isFinal() {
+            return status != 0 && status != 408 && status != 429 && status <= 500;
+        }
+
         static Reply of(int status, Object json) {
             return new Reply(status, Json.MAPPER.valueToTree(json));
         }
@@ -62,6 +82,10 @@ public final class Http implements AutoCloseable {
 
         static Message of(String method, String path, Object json) {
             return new Message(method, path, BodyPublishers.ofString(Json.MAPPER.writeValueAsString(json)), Map.of());
+        }
+
+        Message withNewKey() {
+            return with("Idempotency-Key", UUID.randomUUID().toString());
         }
 
         public Message with(String header, String value) {

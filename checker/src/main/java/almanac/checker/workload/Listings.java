@@ -13,6 +13,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
@@ -23,7 +27,13 @@ final class Listings {
 
     private final Session session;
     private final Reader reader;
-    private volatile long followedVersion;
+
+    /** Each version up to this has been read, has expired, is being read, or is in {@link #unread}. */
+    private final AtomicLong claimedVersion = new AtomicLong();
+
+    private final Queue<Span> unread = new ConcurrentLinkedQueue<>();
+
+    private record Span(long after, long last) {}
 
     Listings(Session session, Reader reader) {
         this.session = session;
@@ -103,19 +113,49 @@ final class Listings {
         return last.status() == 200 ? Reply.of(200, Map.of("edits", edits)) : last;
     }
 
-    /** Reads the next page of changes. They show in which order the edits of one version were applied. */
-    Call follow(RandomGenerator random) {
-        long after = followedVersion;
+    /**
+     * Reads the changes that an earlier call failed to, or else those that no other has taken on. So a slow page holds up no later
+     * ones, which would expire. They show in which order the edits of one version were applied.
+     */
+    void follow(RandomGenerator random) {
+        Span span = Objects.requireNonNullElseGet(unread.poll(), this::claim);
+        long read = span.after();
+        do {
+            long after = read;
+            read = readPage(random, after);
+            claimedVersion.accumulateAndGet(read, Math::max);
+            if (read == after) {
+                break;
+            }
+        } while (read < span.last());
+        if (read < span.last()) {
+            unread.add(new Span(read, span.last()));
+        }
+    }
+
+    /** Once no other call is under way: reads all that is left up to a version that some reply has shown. */
+    void followThrough(RandomGenerator random, long version) {
+        Session.await(Integer.MAX_VALUE, () -> {
+            follow(random);
+            return unread.isEmpty() && claimedVersion.get() >= version;
+        });
+    }
+
+    private Span claim() {
+        long last = session.newestVersion();
+        return new Span(claimedVersion.getAndAccumulate(last, Math::max), last);
+    }
+
+    /** Returns the version up to which nothing is left to read. */
+    private long readPage(RandomGenerator random, long after) {
         Message message = Message.of("GET", session.path() + "/changes?limit=1000&after=" + after);
         Call page = session.call(session.anyNode(random), "", Step.READ, new Request.Changes(after), message, TIMEOUT);
-        if (page.status() == 200) {
-            followedVersion = Math.max(after, page.version());
-        } else if (page.status() == 410) {
-            followedVersion = reader.info(random, Step.READ)
-                    .reply()
-                    .path("oldest_version")
-                    .asLong(after);
-        }
-        return page;
+        long read = switch (page.status()) {
+            case 200 -> page.version();
+            case 410 ->
+                reader.info(random, Step.READ).reply().path("oldest_version").asLong(after);
+            default -> after;
+        };
+        return Math.max(after, read);
     }
 }

@@ -89,18 +89,12 @@ final class LocalClient implements AutoCloseable {
         }
     }
 
-    /** Freezes it, or kills it and starts it again, perhaps with less room or after a loss of power. */
-    void disturb(RandomGenerator random) {
-        if (random.nextInt(3) == 0) {
-            freeze(1 + random.nextInt(8));
-            return;
-        }
-        synchronized (this) {
-            kill();
-            if (!isClosed) {
-                folder.noteOrLosePower(random);
-                start(random.nextInt(3) == 0 ? SMALL_BYTES : LARGE_BYTES, random.nextBoolean());
-            }
+    /** Kills it and starts it again, perhaps with less room or after a loss of power. */
+    synchronized void restart(RandomGenerator random) {
+        kill();
+        if (!isClosed) {
+            folder.noteOrLosePower(random);
+            start(random.nextInt(3) == 0 ? SMALL_BYTES : LARGE_BYTES, random.nextBoolean());
         }
     }
 
@@ -144,6 +138,11 @@ final class LocalClient implements AutoCloseable {
         }
     }
 
+    boolean hasEndedByItself() {
+        Run last = run;
+        return last != null && !last.process().isAlive();
+    }
+
     /** One that has ended by itself doesn't count. */
     boolean isKilled() {
         return run == null;
@@ -166,7 +165,7 @@ final class LocalClient implements AutoCloseable {
     }
 
     /** It wakes even if the checker has ended meanwhile. What the nodes have sent waits in its sockets, as after a cut. */
-    private void freeze(int seconds) {
+    void freeze(int seconds) {
         Run frozen = run;
         if (frozen != null) {
             String script = "kill -STOP %d; sleep %d; kill -CONT %1$d"

@@ -29,9 +29,9 @@ final class Reader {
 
     private final Session session;
     private final Library library;
-    private final LocalClient local;
+    private final WatchedClient local;
 
-    Reader(Session session, Library library, LocalClient local) {
+    Reader(Session session, Library library, WatchedClient local) {
         this.local = local;
         this.session = session;
         this.library = library;

@@ -4,6 +4,7 @@ import almanac.checker.record.DataFile;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Probe;
 import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Entry.Topic;
 import almanac.checker.record.Request;
 import almanac.checker.workload.Http.Message;
 import almanac.checker.workload.Http.Reply;
@@ -73,6 +74,7 @@ final class Tokens {
                 if (isSaved) {
                     boolean isErased = Session.await(ERASING_SECONDS, () -> !client.folder.holds(DataFile.FILLER));
                     session.recorder.add(new Probe(
+                            Topic.ERASURE,
                             "A folder loses the rows of a revoked token",
                             "true",
                             Boolean.toString(isErased),

@@ -50,6 +50,7 @@ public final class Workload implements AutoCloseable {
     private final Almanac library;
     private final Lookups client;
     private final LocalClient local;
+    private final WatchedClient watched;
     private final SplittableRandom seeds;
     private final String tenant;
     private final Pace pace;
@@ -57,6 +58,7 @@ public final class Workload implements AutoCloseable {
     private final List<Clients> tables = new ArrayList<>();
     private volatile Schedule load = new Schedule();
     private volatile boolean spareCopies;
+    private boolean isOver;
     private final Queue<Long> openSingleCopies = new ConcurrentLinkedQueue<>();
     private final Semaphore commits = new Semaphore(0);
 
@@ -84,6 +86,7 @@ public final class Workload implements AutoCloseable {
         library = connect(cluster, http.token);
         client = library.openLookups();
         local = new LocalClient(current, http.token, tenant);
+        watched = new WatchedClient(local, recorder);
         recorder.add(new Entry.Run(tenant, seed, cluster.historySeconds()));
         recorder.add(new Entry.Remote(cluster.remoteZones()));
     }
@@ -117,7 +120,7 @@ public final class Workload implements AutoCloseable {
             Session session = new Session(cluster, http, secondToken, recorder, tenant, profile);
             Library table = new Library(library.table(tenant, profile.table()), client, profile.keying());
             Writes writes = new Writes(session, table);
-            Reader reader = new Reader(session, table, local);
+            Reader reader = new Reader(session, table, watched);
             Listings listings = new Listings(session, reader);
             Uploader uploader = new Uploader(session, writes, listings, commits::release);
             tables.add(new Clients(session, writes, reader, listings, uploader));
@@ -172,7 +175,7 @@ public final class Workload implements AutoCloseable {
 
     private void startLoad() {
         local.startEmpty();
-        every(12_000, 1, local::disturb);
+        every(12_000, 1, watched::disturb);
         every(50, 32, new Batches(tables.stream().map(Clients::session).toList())::send);
         Tokens tokens = new Tokens(
                 connect(cluster.get(), cluster.get().adminToken()),
@@ -196,7 +199,7 @@ public final class Workload implements AutoCloseable {
             every(300, 4, table.writes()::repeat);
             every(50, 32, reader::lookup);
             every(profile.stages() ? 10_000 : 4000, 1, reader::scan);
-            every(500, 1, table.listings()::follow);
+            every(500, 6, table.listings()::follow);
             every(4000, 1, table.listings()::commits);
             every(Math.min(10_000, 2 * profile.uploadMillis()), 1, table.listings()::heldEdits);
             every(500, 2, random -> reader.info(random, Step.READ));
@@ -270,10 +273,18 @@ public final class Workload implements AutoCloseable {
         }
     }
 
-    /** Lets every write reach its outcome, then reads each table whole and through every serving node. */
+    /** Lets every write reach its outcome, then reads each table whole, through every serving node, and through the local client. */
     public void finish() throws InterruptedException {
-        load.finish();
-        forEachTable(this::readFinally);
+        if (!isOver) {
+            load.finish();
+            forEachTable(this::readFinally);
+        }
+    }
+
+    /** The same, after which the tables are never used or read again. */
+    public void finishForGood() throws InterruptedException {
+        finish();
+        isOver = true;
     }
 
     private void readFinally(Clients table, RandomGenerator random) {
@@ -282,7 +293,7 @@ public final class Workload implements AutoCloseable {
         table.writes().write(random, new Request.Create());
         long version = Session.until(Call::settled, _ -> reader.info(random, Step.FINAL))
                 .version();
-        Session.until(page -> page.version() >= version, _ -> table.listings().follow(random));
+        table.listings().followThrough(random, version);
         long rows = Session.until(
                         Call::settled,
                         _ -> reader.scan(session.anyNode(random), Step.FINAL, new Request.Scan(null, false)))
@@ -290,13 +301,17 @@ public final class Workload implements AutoCloseable {
                 .at("/digest/rows")
                 .asLong(-1);
         Session.until(info -> info.reply().path("rows").asLong(-1) == rows, _ -> reader.info(random, Step.FINAL));
-        Lookup lookup =
-                new Lookup(IntStream.range(0, 200).mapToObj(DataFile::key).toList(), version, Route.KEYS);
+        List<String> keys = IntStream.range(0, 200).mapToObj(DataFile::key).toList();
         for (Node node : session.cluster().withRole("serve")) {
-            Session.until(
-                    call -> call.settled() && !call.reply().path("stale").asBoolean(false),
-                    _ -> reader.lookup(node, Step.FINAL, lookup));
+            awaitFresh(reader, node, new Lookup(keys, version, Route.KEYS));
         }
+        awaitFresh(reader, session.anyNode(random), new Lookup(keys, version, Route.CLIENT_LOCAL));
+    }
+
+    private static void awaitFresh(Reader reader, Node node, Lookup lookup) {
+        Session.until(
+                call -> call.settled() && !call.reply().path("stale").asBoolean(false),
+                _ -> reader.lookup(node, Step.FINAL, lookup));
     }
 
     /** With fewer copies than there are serving nodes, so that each lacks some shards. One node may still be lost. */

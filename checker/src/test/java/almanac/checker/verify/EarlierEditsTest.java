@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Digest;
+import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Json;
 import almanac.checker.record.Request;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
@@ -108,6 +110,34 @@ class EarlierEditsTest extends DoctoredRecord {
                         "'superseded_rows':" + MERGE.namedKeys().size());
         call("doctored", Step.WRITE, upload(MERGE, Map.of()), 200, again);
         assertThat(broken()).containsExactly(Promise.UPLOAD_COUNTS);
+    }
+
+    @Test
+    void catchesAnUndoThatIsRefusedOnlyBecauseMergesOverlapped() {
+        call(
+                "merge",
+                Step.WRITE,
+                upload(MERGE, Map.of()),
+                200,
+                compared(reply(3, MERGE, DataFile.NONE, 0, 0, 0), MERGE));
+        Upload empty = upload(DataFile.NONE.asMerge(), Map.of());
+        String overlapping =
+                compared(reply(4, MERGE, MERGE, 0, 0, 0), DataFile.NONE).replace("'base':3", "'base':2");
+        Call first = (Call) record.getLast();
+        record.add(new Call(
+                "table",
+                "overlapping",
+                Step.WRITE,
+                "serve-1",
+                first.startMicros(),
+                first.endMicros(),
+                0,
+                empty,
+                Json.MAPPER.createObjectNode()));
+        call("overlapping", Step.WRITE, empty, 200, overlapping);
+        assertThat(broken()).isEmpty();
+        call("doctored", Step.WRITE, new Request.Undo("merge", 3), 409, error("conflict"));
+        assertThat(broken()).containsExactly(Promise.REFUSALS);
     }
 
     @Test

@@ -75,6 +75,14 @@ class VerifierTest extends DoctoredRecord {
     }
 
     @Test
+    void catchesALocalClientThatIsSilentAtTheEnd() {
+        call("", Step.FINAL, new Lookup(List.of(KEY), 2, Route.CLIENT_LOCAL), 0, "{}");
+        String reply = "{'version':2,'stale':false,'rows':[{'k':'%s','a':'x','b':'','c':''}]}".formatted(KEY);
+        call("", Step.FINAL, new Lookup(List.of(KEY), 2, Route.KEYS), 200, reply);
+        assertThat(broken()).containsExactly(Promise.CATCH_UP);
+    }
+
+    @Test
     void catchesAnEditThatAnUploadDropped() {
         call("upload", Step.WRITE, EMPTY_FILE, 200, uploaded(3, 2, 0, 1));
         call("", Step.READ, new Lookup(List.of(KEY), 0, Route.KEYS), 200, "{'version':3,'rows':[null]}");
@@ -245,9 +253,9 @@ class VerifierTest extends DoctoredRecord {
 
     @Test
     void catchesAPurgedRowThatComesBack() {
-        record.add(new Entry.Probe("A cleared row", "none", "none", nowMicros));
+        record.add(new Entry.Probe(Entry.Topic.ERASURE, "A cleared row", "none", "none", nowMicros));
         assertThat(broken()).isEmpty();
-        record.add(new Entry.Probe("A cleared row", "none", "[0:, a, b, c]", nowMicros));
+        record.add(new Entry.Probe(Entry.Topic.ERASURE, "A cleared row", "none", "[0:, a, b, c]", nowMicros));
         assertThat(broken()).containsExactly(Promise.ERASED);
     }
 
