@@ -41,7 +41,7 @@ final class Volumes {
     void cutPower(Node node) throws IOException, InterruptedException {
         // On a plain folder, the call would shut down the machine's own file system.
         if (!holds(node)
-                || deviceOf(node.folder()).equals(deviceOf(node.folder().getParent()))) {
+                || deviceOf(node.folder()).equals(deviceOf(node.folder().resolve("..")))) {
             throw new IOException(node.folder() + " is not on a volume of its own");
         }
         local.run(List.of("perl", "-e", SHUT_DOWN, node.folder().toString()));
