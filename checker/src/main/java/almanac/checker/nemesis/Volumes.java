@@ -56,7 +56,7 @@ final class Volumes {
 
     /** The nodes may not have exited yet. Their files stay in the images. */
     void unmountAll() throws IOException, InterruptedException {
-        for (Path folder : mounted) {
+        for (Path folder : List.copyOf(mounted)) {
             if (mounted.remove(folder)) {
                 local.run(List.of("umount", "--lazy", folder.toString()));
             }

@@ -64,12 +64,7 @@ class EarlierEditsTest extends DoctoredRecord {
 
     @Test
     void catchesAMergeThatCountsAnEditOfAnotherKey() {
-        call(
-                "merge",
-                Step.WRITE,
-                upload(MERGE, Map.of()),
-                200,
-                compared(reply(3, MERGE, DataFile.NONE, 0, 0, 0), MERGE));
+        commitMerge();
         lookup(0, 3, "x");
         assertThat(broken()).isEmpty();
         String again = compared(reply(4, MERGE, MERGE, 1, 0, 0), DataFile.NONE);
@@ -79,12 +74,7 @@ class EarlierEditsTest extends DoctoredRecord {
 
     @Test
     void catchesAFileThatDropsAnEarlierMerge() {
-        call(
-                "merge",
-                Step.WRITE,
-                upload(MERGE, Map.of()),
-                200,
-                compared(reply(3, MERGE, DataFile.NONE, 0, 0, 0), MERGE));
+        commitMerge();
         long rows = MERGE.digest().rows();
         String kept =
                 reply(4, DataFile.NONE, MERGE, 1, 0, 0).replace("'kept_merged_rows':0", "'kept_merged_rows':" + rows);
@@ -98,12 +88,7 @@ class EarlierEditsTest extends DoctoredRecord {
 
     @Test
     void catchesAMergeThatGivesWayToAnEarlierOne() {
-        call(
-                "merge",
-                Step.WRITE,
-                upload(MERGE, Map.of()),
-                200,
-                compared(reply(3, MERGE, DataFile.NONE, 0, 0, 0), MERGE));
+        commitMerge();
         String again = compared(reply(4, MERGE, MERGE, 0, 0, 0), DataFile.NONE)
                 .replace(
                         "'superseded_rows':0",
@@ -114,12 +99,7 @@ class EarlierEditsTest extends DoctoredRecord {
 
     @Test
     void catchesAnUndoThatIsRefusedOnlyBecauseMergesOverlapped() {
-        call(
-                "merge",
-                Step.WRITE,
-                upload(MERGE, Map.of()),
-                200,
-                compared(reply(3, MERGE, DataFile.NONE, 0, 0, 0), MERGE));
+        commitMerge();
         Upload empty = upload(DataFile.NONE.asMerge(), Map.of());
         String overlapping =
                 compared(reply(4, MERGE, MERGE, 0, 0, 0), DataFile.NONE).replace("'base':3", "'base':2");
@@ -148,6 +128,15 @@ class EarlierEditsTest extends DoctoredRecord {
         String again = compared(reply(4, CLASHING, CLASHING, 1, 1, 0), CLASHING);
         call("doctored", Step.WRITE, upload(CLASHING, Map.of()), 200, again);
         assertThat(broken()).containsExactly(Promise.UPLOAD_COUNTS);
+    }
+
+    private void commitMerge() {
+        call(
+                "merge",
+                Step.WRITE,
+                upload(MERGE, Map.of()),
+                200,
+                compared(reply(3, MERGE, DataFile.NONE, 0, 0, 0), MERGE));
     }
 
     private static String compared(String reply, DataFile added) {
