@@ -31,11 +31,13 @@ final class Absences {
     private static final int NODES_AT_ONCE = 64;
 
     private final Node node;
+    private final PointerLogs pointerLogs;
     private int passesWithAll;
     private boolean isStoreAway;
 
-    Absences(Node node) {
+    Absences(Node node, PointerLogs pointerLogs) {
         this.node = node;
+        this.pointerLogs = pointerLogs;
     }
 
     /** Call it before each listing. True means that what earlier listings have shown may be incomplete. */
@@ -75,9 +77,9 @@ final class Absences {
                 silent.add(nodes.get(index));
             }
         });
-        return erasures.stream()
+        return pointerLogs.without(erasures.stream()
                 .filter(erasure -> silent.isEmpty() && !held.contains(erasure.name()))
-                .toList();
+                .toList());
     }
 
     /** Call it at the end of each pass over the store. It asks the store nodes only if the answer is wanted. */

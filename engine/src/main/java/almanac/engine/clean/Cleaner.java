@@ -117,7 +117,7 @@ public final class Cleaner {
         this.strays = new Strays(node, writes);
         this.thinning = new Thinning(node);
         this.folder = new Folder(node);
-        this.absences = new Absences(node);
+        this.absences = new Absences(node, new PointerLogs(node, strays));
         this.olderMaps = new OlderMaps(node);
         this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace(), absences);
         this.mender = new Mender(node);

@@ -77,12 +77,16 @@ final class Strays {
             }
         }
         silences = seen;
-        deleteAll(catalog.stream(Part.SIZES, "", "")
-                .filter(part -> !Upload.isRecorded(catalog, Part.uploadOf(part)))
-                .map(Versioned::unchanged));
+        deletePartsOfEndedUploads();
         long expiredBefore = Horizon.of(catalog).history().expiredBefore();
         deleteAll(catalog.stream(Room.FAMILY, "", "")
                 .filter(room -> room.generation() < expiredBefore)
+                .map(Versioned::unchanged));
+    }
+
+    void deletePartsOfEndedUploads() {
+        deleteAll(node.catalog().stream(Part.SIZES, "", "")
+                .filter(part -> !Upload.isRecorded(node.catalog(), Part.uploadOf(part)))
                 .map(Versioned::unchanged));
     }
 

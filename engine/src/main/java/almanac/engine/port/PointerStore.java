@@ -65,6 +65,14 @@ public interface PointerStore {
         return barrier();
     }
 
+    /**
+     * Has those pointer nodes drop their logs and snapshots from before that revision, and returns the ones that have yet to. Call it
+     * again until there are none. The default is for a store that has no log.
+     */
+    default CompletableFuture<List<String>> forgetThrough(long revision, List<String> members) {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
     /** Fails with {@code UNAVAILABLE} unless the object store says that no other group has taken this one's place. */
     default CompletableFuture<Boolean> requireLatestEra() {
         return CompletableFuture.completedFuture(true);

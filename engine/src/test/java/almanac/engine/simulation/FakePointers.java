@@ -28,6 +28,11 @@ final class FakePointers {
     /** Whether a voter is away, whose disk keeps the map as it then was. */
     boolean lacksVoter;
 
+    /** Whether a pointer node fails to drop its old log. */
+    boolean keepsLog;
+
+    long forgottenThrough;
+
     private final World world;
     private final Network network;
     private final NavigableMap<String, PointerStore.Change> map = new TreeMap<>();
@@ -134,6 +139,15 @@ final class FakePointers {
                         reply.complete(revision());
                     }
                 });
+            }
+
+            @Override
+            public CompletableFuture<List<String>> forgetThrough(long revision, List<String> members) {
+                if (keepsLog) {
+                    return CompletableFuture.completedFuture(List.of("pointer-1"));
+                }
+                forgottenThrough = Math.max(forgottenThrough, revision);
+                return CompletableFuture.completedFuture(List.of());
             }
 
             @Override

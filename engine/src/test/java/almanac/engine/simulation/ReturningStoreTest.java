@@ -56,6 +56,26 @@ class ReturningStoreTest {
     }
 
     @Test
+    void erasureIsPendingUntilThePointerNodesHaveDroppedTheirLogs() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,plain");
+            scene.cluster.pointers.keepsLog = true;
+            scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+            long purgedAt =
+                    scene.cluster.pointers.get(Erasure.FAMILY, TABLE.toString()).revision();
+            scene.outside.sleep(300_000);
+            assertThat(isDone(scene)).isFalse();
+
+            scene.cluster.pointers.keepsLog = false;
+            scene.outside.sleep(120_000);
+
+            assertThat(isDone(scene)).isTrue();
+            assertThat(scene.cluster.pointers.forgottenThrough).isGreaterThan(purgedAt);
+        });
+    }
+
+    @Test
     void erasureEndsThoughTheStoreNodesRepairSeldom() {
         assertErasureEndsIf(stores -> stores.usualLagMillis = 90_000);
     }

@@ -174,6 +174,11 @@ final class VettedMap implements PointerStore {
         return vetted(pointers::barrierOfAllVoters);
     }
 
+    @Override
+    public CompletableFuture<List<String>> forgetThrough(long revision, List<String> members) {
+        return pointers.forgetThrough(revision, members);
+    }
+
     private CompletableFuture<Long> vetted(Supplier<CompletableFuture<Long>> barrier) {
         String reason = refusal;
         if (reason != null) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * One wait for every voter to have applied what the leader has applied now. Unless a member says that it is stalled, it has
@@ -69,6 +70,20 @@ final class Laggards {
                 });
     }
 
+    /** Those of the members that don't say that their disks have nothing from before that revision. Asking sets them about it. */
+    Future<List<String>> withLogsThrough(long revision, List<String> members) {
+        List<Future<byte[]>> answers = members.stream()
+                .map(id -> contacts.find(id)
+                        .map(member -> ask(member, Wire.FORGET + "?through=" + revision))
+                        .orElseGet(() -> Future.failedFuture("its address is unknown")))
+                .toList();
+        return Future.join(answers)
+                .transform(_ -> Future.succeededFuture(IntStream.range(0, members.size())
+                        .filter(index -> answers.get(index).failed())
+                        .mapToObj(members::get)
+                        .toList()));
+    }
+
     /** Of those that answer this node or, past a cut link, another member. */
     private Future<List<Report>> reportsOf(List<NodeConfig> members) {
         List<Future<Report>> answers = members.stream().map(this::reportOf).toList();
@@ -80,15 +95,19 @@ final class Laggards {
     }
 
     private Future<Report> reportOf(NodeConfig member) {
-        Future<byte[]> answer = calls.post(member, Wire.REPORT, MemberCalls.EMPTY, MemberCalls.ANSWER_MILLIS);
+        return ask(member, Wire.REPORT).map(Report::read);
+    }
+
+    private Future<byte[]> ask(NodeConfig member, String uri) {
+        Future<byte[]> answer = calls.post(member, uri, MemberCalls.EMPTY, MemberCalls.ANSWER_MILLIS);
         List<NodeConfig> ways = contacts.all().stream()
                 .filter(way -> !way.equals(member))
                 .limit(MOST_WAYS)
                 .toList();
         for (NodeConfig way : ways) {
             answer = answer.recover(
-                    _ -> calls.postThrough(way, member, Wire.REPORT, MemberCalls.EMPTY, MemberCalls.ANSWER_MILLIS));
+                    _ -> calls.postThrough(way, member, uri, MemberCalls.EMPTY, MemberCalls.ANSWER_MILLIS));
         }
-        return answer.map(Report::read);
+        return answer;
     }
 }

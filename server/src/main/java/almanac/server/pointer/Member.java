@@ -103,6 +103,12 @@ final class Member implements AutoCloseable {
     /** See {@link Runs}. */
     private volatile long runNumber;
 
+    /** See {@link #forget}. */
+    private volatile long toForget;
+
+    /** Without a run, the disk has nothing from before this revision. */
+    private volatile long forgottenThrough;
+
     private final ProgressWatch progress;
     private final Succession succession;
     private @Nullable Position catchUpTarget;
@@ -199,6 +205,17 @@ final class Member implements AutoCloseable {
     @Nullable
     RaftRun run() {
         return state.run();
+    }
+
+    /** Whether the disk has nothing from before that revision. If it has, this member sets about that. Any thread. */
+    boolean forget(long revision) {
+        toForget = revision;
+        RaftRun run = run();
+        if (revision <= (run == null ? forgottenThrough : run.forgottenThrough())) {
+            return true;
+        }
+        LockSupport.unpark(thread);
+        return false;
     }
 
     Deposits deposits() {
@@ -367,6 +384,25 @@ final class Member implements AutoCloseable {
             takeTurn();
         } else {
             guard.forgetObstacle();
+            await();
+            if (isSpare() && forgottenThrough < toForget) {
+                replaceOldLog(census.leader().orElseThrow());
+            }
+        }
+    }
+
+    /** A spare that has voted still has its log. A committed image that is not behind it serves a cold start as well. */
+    private void replaceOldLog(Report leader) throws IOException {
+        if (disk.isEmpty()) {
+            forgottenThrough = toForget;
+            return;
+        }
+        Image image = fetch(leader, Wire.IMAGE).image();
+        if (!state.logEnd().isAfter(image.position()) && guard.mayInstall(image)) {
+            state = busy(random.nextLong());
+            own = null;
+            disk.install(image);
+            forgottenThrough = image.map().revision();
             await();
         }
     }
@@ -603,6 +639,7 @@ final class Member implements AutoCloseable {
             census.nextVoters(run.wantedVoters()).ifPresent(next -> run.changeVoters(next, contacts::peer));
         }
         run.snapshotIfDue(!census.others().stream().allMatch(Report::ready));
+        run.forgetThrough(toForget, census.others());
     }
 
     /** Caught up means having applied what the leader had applied one poll earlier. */
@@ -656,6 +693,7 @@ final class Member implements AutoCloseable {
             throws IOException {
         mayComeBack = false;
         deposits.giveUp();
+        forgottenThrough = 0;
         Path folder = disk.install(admission.image(), entries);
         Position applied = admission.image().position();
         Position logEnd = entries.isEmpty()

@@ -179,6 +179,10 @@ final class MemberDisk {
         }
     }
 
+    boolean isEmpty() throws IOException {
+        return runs().isEmpty();
+    }
+
     void markForced() throws IOException {
         forceMark.set(Instant.now());
         forceHasEnded = false;

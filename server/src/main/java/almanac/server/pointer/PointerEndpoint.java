@@ -110,6 +110,12 @@ final class PointerEndpoint implements AutoCloseable {
                             log -> sendImage(response, log::toBytes), () -> refuse(response, 503, "it is not waiting"));
         } else if (path.equals(Wire.WORD)) {
             reply(response, CompletableFuture.supplyAsync(() -> member.word().toBytes(), imageThread));
+        } else if (path.equals(Wire.FORGET) && (run == null || !isOfAnotherEra(request, run))) {
+            if (member.forget(Long.parseLong(request.getParam("through")))) {
+                response.end();
+            } else {
+                refuse(response, 503, "it still has the old log");
+            }
         } else if (run == null) {
             refuse(response, 503, "it is not in the group yet");
         } else if (path.equals(Wire.SILENCE)) {

@@ -51,6 +51,9 @@ final class RaftRun implements AutoCloseable {
     /** After a change of the voters has failed. The reconciler plans only between changes, and looks once a second. */
     private static final long CHANGE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** The entries up to that revision are in closed segments, which end at that index or before. */
+    private record Cut(long index, long revision) {}
+
     private final RaftSettings settings;
     private final Path folder;
     private final List<String> votersAtStart;
@@ -63,6 +66,8 @@ final class RaftRun implements AutoCloseable {
     private final long startedNanos;
     private volatile CompletableFuture<?> changeOfVoters = CompletableFuture.completedFuture(true);
     private volatile long nextChangeNanos = System.nanoTime();
+    private volatile long forgottenThrough;
+    private @Nullable Cut cut;
     private long nextSnapshotAtBytes;
     private long purgedNanos = System.nanoTime();
 
@@ -82,6 +87,7 @@ final class RaftRun implements AutoCloseable {
         this.map = new PointerMap(image, settings.ringBytes());
         this.machine = new MapStateMachine(map, admission.voters(), term, pledge, folder, onChange);
         this.nextSnapshotAtBytes = settings.snapshotBytes();
+        this.forgottenThrough = map.revision();
 
         RaftGate gate =
                 new RaftGate(cluster.secretFile()::accepted, image.position().groupId(), node.id());
@@ -166,22 +172,61 @@ final class RaftRun implements AutoCloseable {
      * longer for a member that is catching up, whose image would otherwise be too old by the time it is installed.
      */
     void snapshotIfDue(boolean otherIsCatchingUp) throws IOException {
-        long appliedBytes = machine.appliedBytes();
-        if (appliedBytes >= nextSnapshotAtBytes && !machine.settledVoters().isEmpty()) {
-            long previousIndex = machine.getLatestSnapshot().getIndex();
-            Image image = admission().image();
-            if (machine.mayBeAheadOfDisk()) {
-                // After a power cut, the entries that were to go would be replayed on it.
-                return;
-            }
-            long snapshotBytes = MemberDisk.writeSnapshot(folder, image);
-            machine.snapshotTaken(image.position());
-            if (!otherIsCatchingUp || System.nanoTime() - purgedNanos > MAX_PURGE_DELAY_NANOS) {
-                division.getRaftLog().purge(previousIndex);
-                purgedNanos = System.nanoTime();
-            }
-            nextSnapshotAtBytes = appliedBytes + Math.max(settings.snapshotBytes(), snapshotBytes);
+        long previousIndex = machine.getLatestSnapshot().getIndex();
+        if (machine.appliedBytes() >= nextSnapshotAtBytes
+                && snapshot()
+                && (!otherIsCatchingUp || System.nanoTime() - purgedNanos > MAX_PURGE_DELAY_NANOS)) {
+            division.getRaftLog().purge(previousIndex);
+            purgedNanos = System.nanoTime();
         }
+    }
+
+    /**
+     * One step towards a disk that has nothing from before that revision, since old records may quote purged values.
+     *
+     * @param others the log is kept until those that run have passed it, so that none needs an image
+     */
+    void forgetThrough(long revision, List<Report> others) throws IOException {
+        long applied = map.revision();
+        if (cut == null
+                && forgottenThrough < revision
+                && revision <= applied
+                && OpenSegment.close(division.getRaftLog())) {
+            cut = new Cut(division.getRaftLog().getNextIndex() - 1, applied);
+        }
+        Cut due = cut;
+        Position own = map.position();
+        if (due != null
+                && own.index() > due.index()
+                && others.stream()
+                        .filter(other -> other.runs(own.groupId()))
+                        .allMatch(other -> other.position().index() > due.index())
+                && snapshot()) {
+            cut = null;
+            var _ = division.getRaftLog().purge(due.index()).thenRun(() -> forgottenThrough = due.revision());
+        }
+    }
+
+    /** The disk has no entry up to this revision, and no snapshot from before it. Any thread. */
+    long forgottenThrough() {
+        return forgottenThrough;
+    }
+
+    /** False if none can be taken now. */
+    private boolean snapshot() throws IOException {
+        if (machine.settledVoters().isEmpty()) {
+            return false;
+        }
+        long appliedBytes = machine.appliedBytes();
+        Image image = admission().image();
+        if (machine.mayBeAheadOfDisk()) {
+            // After a power cut, the entries that were to go would be replayed on it.
+            return false;
+        }
+        long snapshotBytes = MemberDisk.writeSnapshot(folder, image);
+        machine.snapshotTaken(image.position());
+        nextSnapshotAtBytes = appliedBytes + Math.max(settings.snapshotBytes(), snapshotBytes);
+        return true;
     }
 
     /** Starts a change, unless one is under way. Swaps go on meanwhile, and a newcomer votes once it has caught up. */

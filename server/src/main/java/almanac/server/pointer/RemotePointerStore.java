@@ -108,6 +108,20 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
         });
     }
 
+    /** A member drops its old log only once an entry follows it, so each call commits one. */
+    @Override
+    public CompletableFuture<List<String>> forgetThrough(long revision, List<String> members) {
+        return barrier().thenCompose(_ -> {
+            CompletableFuture<List<String>> answer = new CompletableFuture<>();
+            onLoop(
+                    answer,
+                    () -> new Laggards(contacts, calls)
+                            .withLogsThrough(revision, members)
+                            .onComplete(answer::complete, answer::completeExceptionally));
+            return answer;
+        });
+    }
+
     @Override
     public CompletableFuture<Changes> changesAfter(long revision) {
         CompletableFuture<Changes> answer = new CompletableFuture<>();

@@ -27,6 +27,8 @@ final class Wire {
     static final String WORD = "/word";
     static final String KEEP = "/keep";
     static final String RECLAIM = "/reclaim";
+    /** From level 7. Refused until the member's disk has no entry or snapshot from before the revision {@code through}. */
+    static final String FORGET = "/forget";
     /** Has a member pass a call on: {@code to} names another member, and {@code uri} the call. */
     static final String ONWARD = "/onward";
 

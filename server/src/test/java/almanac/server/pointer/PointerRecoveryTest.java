@@ -1,6 +1,7 @@
 package almanac.server.pointer;
 
 import static almanac.server.pointer.PointerGroup.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +19,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -198,6 +200,55 @@ class PointerRecoveryTest {
                 assertThat(log.map().changes()).anyMatch(change -> change.key().equals("latest"));
             }
         }
+    }
+
+    @Test
+    void votersAndFormerVotersForgetOldValuesAndStillStartFromTheirDisks() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.put("rule", "secret");
+            group.list(0, 1, 2, 3);
+            group.start(3);
+            group.want(0, 1, 3);
+            group.list(0, 1, 2, 3);
+            group.awaitRole(2, "spare");
+            List<String> all = List.of("p0", "p1", "p2", "p3");
+            for (int round = 0; round < 2; round++) {
+                assertThat(filesWith("secret", group)).isNotEmpty();
+                group.put("rule", "plain");
+                long revision = group.store.barrier().join();
+
+                await(
+                        "all have forgotten",
+                        () -> group.store.forgetThrough(revision, all).join().isEmpty());
+
+                assertThat(filesWith("secret", group)).isEmpty();
+                group.put("rule", "secret");
+            }
+            group.stop(2);
+            long revision = group.store.barrier().join();
+            await(
+                    "only the absent one is named",
+                    () -> group.store.forgetThrough(revision, all).join().equals(List.of("p2")));
+
+            group.put("latest", "kept");
+            group.crash(0, 1, 3);
+            group.start(0, 1, 2, 3);
+            assertThat(group.read()).containsEntry("rule", "secret").containsEntry("latest", "kept");
+        }
+    }
+
+    private static List<Path> filesWith(String text, PointerGroup group) throws IOException {
+        List<Path> found = new ArrayList<>();
+        for (int member = 0; member < 4; member++) {
+            for (String prefix : List.of("log_", "snapshot")) {
+                for (Path file : group.files(member, prefix)) {
+                    if (Files.readString(file, ISO_8859_1).contains(text)) {
+                        found.add(file);
+                    }
+                }
+            }
+        }
+        return found;
     }
 
     @Test
