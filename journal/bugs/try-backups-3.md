@@ -1,7 +1,7 @@
 # An erasure stayed pending on a healthy cluster
 
 Names: try-backups-3
-State: open for a store node that has no room for its repairs
+State: fixed
 
 ## Who found it
 
@@ -21,7 +21,8 @@ A serving node kept the files of its last run for as long as any copy failed to 
 
 The 60 s now count beyond the usual lag. A serving node deletes its old files once an erasure waits for them and each missing copy has been tried.
 
-A full store node still holds up the erasure's end, though the bytes are erased. A listing need not ask every store node, so only the finished repairs show that the cleaner has seen what a returning node brought back. To end without them, it would need a listing that each node answers. That was not built.
+A later model freed the erasure from one full store node. A listing need not ask every store node, so the repairs must show that the cleaner has seen what a returning node brought back. But that needs only the others' repairs: once a majority of each object's holders
+have copied from all nodes, every listing shows it. So all must answer, and those majorities must be level. Two full nodes among an object's three holders still hold erasures up, as does one of two. The store then takes no put of that object either.
 
 ## Cost
 
@@ -29,4 +30,4 @@ A copy that loads after such a failure fetches its files again. With seldom repa
 
 ## Test
 
-`ReturningStoreTest.erasureEndsThoughTheStoreNodesRepairSeldom` and `PendingErasuresTest.copyThatFailsToLoadAfterARestartKeepsNoPurgedRowsOnItsNode` failed before the fix. `ReturningStoreTest.erasureEndsThoughAStoreNodeHasNoRoomForRepairs` is an expected failure.
+`ReturningStoreTest.erasureEndsThoughTheStoreNodesRepairSeldom` and `PendingErasuresTest.copyThatFailsToLoadAfterARestartKeepsNoPurgedRowsOnItsNode` failed before the fix. `ReturningStoreTest.erasureEndsThoughAStoreNodeHasNoRoomForRepairs` was an expected failure, and passes. The last fix was shown only in the simulation.

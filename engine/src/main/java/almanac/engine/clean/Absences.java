@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -104,9 +105,17 @@ final class Absences {
                         .allMatch(member -> members.stores().ids().contains(member.id()))) {
             return false;
         }
-        CompletableFuture<Boolean> isLevel = stores.repairLagMillis(members.stores())
-                .handle((millis, failure) ->
-                        failure == null && millis < stores.usualLagMillis() + MOST_EXTRA_LAG_MILLIS);
+        // A node that has no room only has to answer. A majority of the holders have then copied what it has, so that
+        // every listing
+        // shows it, and have told it of their deletions.
+        CompletableFuture<Boolean> isLevel = stores.repairLags(members.stores())
+                .handle((lags, failure) -> failure == null
+                        && StoreNodes.haveMajorities(
+                                lags.keySet().stream()
+                                        .filter(id -> lags.getOrDefault(id, Long.MAX_VALUE)
+                                                < stores.usualLagMillis() + MOST_EXTRA_LAG_MILLIS)
+                                        .collect(Collectors.toSet()),
+                                members.stores().list()));
         return node.scheduler().awaitDone(isLevel, ASK_MILLIS) && node.await(isLevel);
     }
 }

@@ -1,6 +1,7 @@
 package almanac.engine.port;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -50,10 +51,15 @@ public interface StoreNodes {
     }
 
     /**
-     * Every node of the list has its share of all that the others held this long before it answered. Fails with {@code
+     * For each node of the list, by id: it has its share of all that the others held this long before it answered. Fails with {@code
      * UNAVAILABLE} unless all the {@linkplain StoreEpoch#sources sources} refuse the puts of earlier epochs.
      */
-    CompletableFuture<Long> repairLagMillis(StoreEpoch epoch);
+    CompletableFuture<Map<String, Long>> repairLags(StoreEpoch epoch);
+
+    /** The longest of those. */
+    default CompletableFuture<Long> repairLagMillis(StoreEpoch epoch) {
+        return repairLags(epoch).thenApply(lags -> lags.values().stream().reduce(0L, Math::max));
+    }
 
     /** What that lag reaches between two repairs, while nothing holds them up. */
     long usualLagMillis();

@@ -197,18 +197,17 @@ final class FakeStoreNodes {
         }
 
         @Override
-        public CompletableFuture<Long> repairLagMillis(StoreEpoch epoch) {
+        public CompletableFuture<Map<String, Long>> repairLags(StoreEpoch epoch) {
             return CompletableFuture.completedFuture(epoch.sources()).thenApply(ids -> {
                 require(ids.stream()
                         .allMatch(id -> reaches(machine.id, id)
                                 && epochOf(stores.get(id).machine).fence() == epoch.number()));
                 return ids.stream()
-                        .map(stores::get)
-                        .mapToLong(store -> store.levelList.equals(epoch.list())
-                                ? world.nowMillis() - store.levelAsOfMillis
-                                : Long.MAX_VALUE)
-                        .max()
-                        .orElseThrow();
+                        .collect(Collectors.toMap(
+                                id -> id,
+                                id -> stores.get(id).levelList.equals(epoch.list())
+                                        ? world.nowMillis() - stores.get(id).levelAsOfMillis
+                                        : Long.MAX_VALUE));
             });
         }
 

@@ -9,7 +9,6 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.Settings;
 import almanac.engine.members.Policy;
 import almanac.engine.port.ObjectStore;
-import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -81,7 +80,6 @@ class ReturningStoreTest {
     }
 
     @Test
-    @KnownBug("try-backups-3")
     void erasureEndsThoughAStoreNodeHasNoRoomForRepairs() {
         assertErasureEndsIf(stores -> stores.stuck.add("store-3"));
     }

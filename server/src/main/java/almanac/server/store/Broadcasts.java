@@ -9,10 +9,12 @@ import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -82,12 +84,16 @@ final class Broadcasts {
         return done.thenAccept(all -> {});
     }
 
-    CompletableFuture<Long> repairLagMillis(StoreEpoch epoch) {
-        return epoch.sources().stream()
-                .map(placement::node)
-                .map(replica -> line.post(replica.node(), Wire.LAG, Buffer.buffer(), Patience.with(Lane.BULK, replica))
-                        .thenApply(answer -> lagOf(replica, epoch, Wire.REPAIR_LAG.decode(answer))))
-                .reduce(CompletableFuture.completedFuture(0L), (one, other) -> one.thenCombine(other, Math::max));
+    CompletableFuture<Map<String, Long>> repairLags(StoreEpoch epoch) {
+        Map<String, Long> lags = new ConcurrentHashMap<>();
+        return CompletableFuture.allOf(epoch.sources().stream()
+                        .map(placement::node)
+                        .map(replica -> line.post(
+                                        replica.node(), Wire.LAG, Buffer.buffer(), Patience.with(Lane.BULK, replica))
+                                .thenAccept(answer -> lags.put(
+                                        replica.node().id(), lagOf(replica, epoch, Wire.REPAIR_LAG.decode(answer)))))
+                        .toArray(CompletableFuture[]::new))
+                .thenApply(_ -> lags);
     }
 
     private static long lagOf(Replica replica, StoreEpoch epoch, Wire.RepairLag lag) {

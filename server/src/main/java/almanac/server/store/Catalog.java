@@ -36,6 +36,7 @@ final class Catalog {
             .build();
     private final long run = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     private long lastArrival;
+    private volatile long latestPutMillis;
     private volatile long largeBytes;
     private volatile long largeFiles;
 
@@ -67,6 +68,7 @@ final class Catalog {
         inNameOrder.put(name, entry);
         inArrivalOrder.put(entry.arrival, entry);
         lastArrival = entry.arrival;
+        latestPutMillis = Math.max(latestPutMillis, stored.seal().putAtMillis());
         recentlyDeleted.invalidate(name);
         return forget(old);
     }
@@ -143,6 +145,11 @@ final class Catalog {
 
     synchronized long lastArrival() {
         return lastArrival;
+    }
+
+    /** By the writers' clocks, of all that this process has held. */
+    long latestPutMillis() {
+        return latestPutMillis;
     }
 
     int objects() {

@@ -53,6 +53,7 @@ final class OwedDeletions {
     private boolean hasFile;
     private long saves;
 
+    /** @param wallMillis by the clock that is furthest ahead, of this node and the objects' writers */
     OwedDeletions(Path file, LongSupplier wallMillis) {
         this.file = file;
         this.wallMillis = wallMillis;
@@ -119,6 +120,10 @@ final class OwedDeletions {
     }
 
     synchronized void noteAbsence() {
+        if (!isAway) {
+            // It may have saved objects since its last answer.
+            answeredMillis = wallMillis.getAsLong();
+        }
         isAway = true;
         save();
     }

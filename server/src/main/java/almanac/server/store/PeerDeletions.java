@@ -147,7 +147,9 @@ final class PeerDeletions {
         return of.byNode.computeIfAbsent(
                 id,
                 _ -> new OwedDeletions(
-                        folder.resolve(prefixOf(of.branch) + URLEncoder.encode(id, UTF_8)), System::currentTimeMillis));
+                        folder.resolve(prefixOf(of.branch) + URLEncoder.encode(id, UTF_8)),
+                        () -> Math.max(
+                                System.currentTimeMillis(), objects.catalog().latestPutMillis())));
     }
 
     private Debts debts() {

@@ -14,6 +14,7 @@ import almanac.server.net.PeerNetwork;
 import io.vertx.core.Vertx;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -273,9 +274,8 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     }
 
     @Override
-    public CompletableFuture<Long> repairLagMillis(StoreEpoch epoch) {
-        return CompletableFuture.completedFuture(epoch)
-                .thenCompose(new Broadcasts(bulkCalls, placement)::repairLagMillis);
+    public CompletableFuture<Map<String, Long>> repairLags(StoreEpoch epoch) {
+        return CompletableFuture.completedFuture(epoch).thenCompose(new Broadcasts(bulkCalls, placement)::repairLags);
     }
 
     @Override

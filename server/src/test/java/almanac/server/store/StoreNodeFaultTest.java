@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.core.ErrorCode;
 import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
+import almanac.server.disk.Seal;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
@@ -17,8 +18,10 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -256,6 +259,30 @@ class StoreNodeFaultTest extends StoreScenario {
         IntStream.range(0, 3).forEach(node -> cluster.awaitObjects(node, saved.size()));
         cluster.stop(2);
         cluster.client().delete(List.copyOf(saved.keySet())).join();
+    }
+
+    @Test
+    void nodeThatReturnsDropsWhatAWriterWithAClockAheadHadPut() throws IOException {
+        start(3, Map.of());
+        byte[] content = new byte[100];
+        ByteBuffer sealed = ByteBuffer.allocate(1000)
+                .put(Seal.prefixOf("doomed/1", content, System.currentTimeMillis() + 3_600_000))
+                .put(content)
+                .flip();
+        Path file = Files.write(folder.resolve("ahead"), Arrays.copyOf(sealed.array(), sealed.limit()));
+        cluster.node(0).catalog().add(new Stored.InFile(Seal.verified("doomed/1", sealed), file), _ -> true);
+        IntStream.range(0, 3).forEach(node -> cluster.awaitObjects(node, 1));
+        cluster.stop(2);
+        for (int node = 0; node < 2; node++) {
+            int asking = node;
+            await("the absence is noticed", () -> cluster.node(asking).repairLagMillis() > 2000);
+        }
+        cluster.client().delete(List.of("doomed/1")).join();
+        cluster.stopAll();
+
+        cluster.startAll();
+
+        assertThat(cluster.sealsAt(2, "doomed/")).isEmpty();
     }
 
     @Test
