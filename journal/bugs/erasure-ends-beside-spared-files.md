@@ -27,11 +27,13 @@ Nor does it count if a data file of the table's former owners was spared on susp
 That left the data files that no table named at the purge, such as a failed upload's. They were spared beside any unreadable snapshot, and nothing said whose they were. A later model gave every owner of data files a `Deed`, a small object that names its table.
 A file whose deed names a table that can be read is no longer spared. One that stays in doubt keeps its table's erasure pending, or without a deed every erasure. The cleaner writes the deeds of earlier releases' files while it can read their tables.
 
+From level 7, files without a deed that hold up an erasure are the obstacle `unowned-files`. The status names it, and `cluster give-up` names the unreadable tables and has the cleaner delete the files. If other tables become unreadable, the operator must agree again.
+
 ## Cost
 
 - A claim's record has a new field, `source`. Older records lack it, and are closed as strays after an upgrade. No backup holds claims, and the format's number had already risen for this release.
 - One more small put for each part, fold and purge that writes data files, one more object for each owner, and one more listing in each window.
-- A table that was unreadable before the upgrade, and has data files, keeps all erasures pending until it is mended, dropped or overwritten.
+- A table that was unreadable before the upgrade, and has data files, keeps all erasures pending until it is mended, dropped or overwritten, or those files are given up.
 - An export that began before a purge is now cut off whenever it still needs a purged file, as the docs allow.
 - If a table can't be read just after its purge, the erasure stays pending until it is mended, dropped or overwritten, even if the purge kept the file.
 
@@ -40,7 +42,7 @@ A file whose deed names a table that can be read is no longer spared. One that s
 In `ErasedBytesTest`, `stalledExportKeepsNoPurgedFile` and `erasureDoesNotEndWhileItsFilesAreSparedForItsUnreadableTable` failed before the fix. `slowMergeKeepsNoPurgedRun` opens the claim itself, and failed when claims named no table.
 `exportsOfAnotherTableAndFromAfterThePurgeKeepTheirPins` guards the others.
 
-`filesOfAFailedUploadAreErasedThoughAnotherTableCannotBeRead` and `erasureDoesNotEndBesideSparedFilesThatMayBeItsTables` show the deeds.
+`filesOfAFailedUploadAreErasedThoughAnotherTableCannotBeRead` and `erasureDoesNotEndBesideSparedFilesThatMayBeItsTables` show the deeds. `filesWithoutADeedAreNamedAndGoOnceTheyAreGivenUp` fails without the obstacle.
 
 `fileThatAPurgeKeptIsSparedWhileItsOwnTableCannotBeRead` waited for the erasure's end before it looked. It now waits for 20 rounds, looks, and has the erasure end after a drop.
 

@@ -1,7 +1,7 @@
 # After a power cut a node is ready with dormant copies whose bytes are gone, and other faults at the limits
 
 Names: test-core-3, the leads at the limits of 0.4.0
-State: open. The lost copies and the false `down` are fixed, and the other four leads are not
+State: open. The lost copies, the false `down` and the unseen room are fixed. `inspect` and the segments are narrowed, and the uneven writes are not traced
 
 ## Who found it
 
@@ -33,10 +33,20 @@ It doesn't stay unready during the check, which reads 50 MB a second. A label wi
 
 The status asks a second time, within the same second.
 
+A later model took three more leads, in the simulation only.
+
+- A part's 507 now says that its upload stays open, how much it keeps, and that an abort frees it. To end the upload would throw away its parts just when room is being made.
+- `inspect` read one copy after the other, and the store between them. Under edits each copy had another version, so three copies took six scans in a row. All copies are now read at once, and then up to three versions from the store. Each version still takes a whole scan, and 300 million rows were not run again.
+- With a history of 60 s and no load, segments stay for up to 155 s: a quiet table is moved out after the history's length, and the history then keeps the segment. The cleaner moved only 8 tables at a time, so slow commits added to that. With 600 tables and puts of up to a second, it was 272 s.
+  After a round that leaves some undone, it now moves 64 at a time, and at most 1,000 a second. That gives 189 s. Whether this was the cause on those machines is not proven.
+
 ## Test
 
 `DormantCopiesTest.copyOfWhichAPowerCutLeftOnlyTheLabelIsLoadedWhileTheStoreIsUp` was expected to fail, and now passes, as does the tester's script. `SplitShelfTest.startRestsOnNoByteOfALargeThing` checks the report, and no test shows the order of the sync.
-`HttpPeersTest.secondTryReachesANodeThatLostPowerSinceTheLastCall` shows that one try fails, and two don't. No test shows the other leads.
+`HttpPeersTest.secondTryReachesANodeThatLostPowerSinceTheLastCall` shows that one try fails, and two don't.
+
+`HardQuotasTest.partThatFindsNoRoomSaysWhatItsUploadKeeps`, `ShardedFileTest.inspectionOfABusyTableAsksAllCopiesAtOnce` and `LargeStoreTest.quietTablesLeaveOldSegmentsInTimeThoughCommitsAreSlow` fail without their fixes.
+`ShardedFileTest.inspectionReadsTheFileOnceThoughItsCopiesDifferByAnEdit` is an expected failure. No test shows the uneven writes.
 
 ## Cost
 

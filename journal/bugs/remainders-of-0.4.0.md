@@ -21,7 +21,7 @@ A model collected these by reading the journal. Another checked them against the
 | [Usage is off](../testing-of-0.4.0-lookups.md) | A planned stop loses its last second's keys, a refused `BATCH` isn't `throttled`, retries count twice, and a removed node takes its counts with it | Open |
 | [Merge stamps](../standing-merges.md) | A table that only gets merges keeps a stamp for each key that it ever had, until a replace or a purge | Open |
 | [Remote forwarding](../testing-of-0.4.0-zones.md) | A node that restarts in a cut may get a newer version from another remote zone, and then needs that zone for the table | Open |
-| [erasure-ends-beside-spared-files](erasure-ends-beside-spared-files.md) | A table that has been unreadable since before an upgrade keeps all erasures pending | Open |
+| [erasure-ends-beside-spared-files](erasure-ends-beside-spared-files.md) | A table that has been unreadable since before an upgrade keeps all erasures pending | Fixed from level 7: `cluster give-up` covers it |
 | [follower-deleted-a-lost-fork](follower-deleted-a-lost-fork.md) | The backups of a lost fork keep purged rows until the operator deletes them | Open |
 | [r5-vclient-6](r5-vclient-6.md) | `Csv.ofOutput` leaks descriptors on early builds of Java 17 | Open |
 | [Simulation's memory](../seeds-of-columns.md) | Seventy seeds fill 2 GB | Not traced to the product or the test |

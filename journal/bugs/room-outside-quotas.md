@@ -1,7 +1,7 @@
 # A tenant could take room that no quota counted
 
 Names: room-outside-quotas, dropped-pointers-fill-nodes
-State: open. It is fixed from level 7 but for requests' outcomes, aborted builds, and what frequent replaces leave in packs
+State: open. It is fixed from level 7 but for the records of uploads and refused requests, and aborted builds
 
 ## Who found it
 
@@ -86,3 +86,15 @@ That model also tightened the three changed tests.
 - `listsOfDryRunsAreRefusedOrCounted` checks that its measure finds the lists. Its first measure, which has the outcomes too, is back as the expected failure `outcomesOfDryRunsAreRefusedOrCountedToo`.
 
 The last two also require that some requests pass, and that the quota refuses the others.
+
+## Small files and dry runs
+
+A later model bounded the files that replaces leave, with no refusal. A snapshot counts the packed files and the differences that its replaces have displaced. Once a tenant has its quota's worth, its files are stored whole as objects of their own, which go when three later ones have come.
+That takes the long way for a small file, and a full upload's room for a large one. A rule by the time between two replaces needed no new field, but would have slowed every burst of replaces.
+
+A dry run's outcome now counts as a leftover, and a dry run past the bound is refused before it is opened, so it leaves nothing.
+
+`storeKeepsOnlyAFewOfASmallTablesEarlierFiles` and `differencesOfFrequentReplacesStopOnceTheyPassTheQuota` fail without that. The expected failure for dry runs passes as `listsAndOutcomesOfDryRunsAreRefusedOrCounted`, and its narrower stand-in is gone.
+
+`earlierFilesOfASmallTableTakeOnlyAFewTimesTheQuota` still fails, with 514 KB against 100. Nearly all of that is the commits' own records in packs, about 8 KB for each upload. A refused upload leaves as much: `outcomesOfRefusedRequestsTakeOnlyAFewTimesTheQuota` is a new expected failure.
+To bound those takes a refusal of frequent syncs, which the manual rules out, or smaller records. Neither was built.

@@ -30,6 +30,8 @@ import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.UploadHead;
 import almanac.engine.protocol.Writes;
 import almanac.engine.storage.LocalTables;
+import almanac.engine.task.Permits;
+import almanac.engine.task.Tasks;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Quotas;
 import almanac.engine.tenant.Rates;
@@ -51,6 +53,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,6 +64,7 @@ public final class Tables {
     /** Each takes a read of the store. */
     private static final int DROPPED_PER_PAGE = 100;
 
+    private static final int SCANS_AT_ONCE = 3;
     private static final long ASK_MILLIS = 1000;
 
     public static final int MAX_COPIES = 1000;
@@ -349,27 +353,37 @@ public final class Tables {
         return copies;
     }
 
-    /** Reads each copy whole, and compares it with the same version in the store. */
+    /** Reads each copy whole, and compares it with the same version in the store. All are asked at once, so that few versions differ. */
     public Inspection inspect(TableName name) {
         Table table = history.existing(name);
-        Map<Long, Census.Digest> expected = new HashMap<>();
-        List<CopyCheck> checks = new ArrayList<>();
-        for (String holder : node.holders().all(name)) {
-            try {
-                Census.Ask ask = new Census.Ask(name, table.version(), Lookups.MAX_WAIT_MILLIS, Census.Depth.DIGEST);
-                Census.Report copy = node.members().call(holder, ask, 3_600_000);
-                node.catalog().sync();
-                if (!expected.containsKey(copy.version())) {
-                    expected.put(copy.version(), digestInStore(name, copy.version()));
-                }
-                Census.Report stored =
-                        requireNonNull(expected.get(copy.version())).of(copy.version(), copy.stripes());
-                checks.add(new CopyCheck(holder, copy.version(), copy.rows(), copy.stripes(), copy.equals(stored)));
-            } catch (AlmanacException e) {
-                checks.add(new CopyCheck(holder, 0, 0, StripeSet.NONE, null));
+        Map<Long, CompletableFuture<Census.Digest>> expected = new HashMap<>();
+        Permits scans = new Permits(node.scheduler(), SCANS_AT_ONCE);
+        LongFunction<Census.Digest> inStore = version -> {
+            if (!expected.containsKey(version)) {
+                expected.put(version, node.scheduler().spawn(() -> scans.with(() -> digestInStore(name, version))));
             }
+            return node.await(requireNonNull(expected.get(version)));
+        };
+        List<String> holders = List.copyOf(node.holders().all(name));
+        CopyCheck[] checks = new CopyCheck[holders.size()];
+        Tasks.forEach(
+                node.scheduler(),
+                checks.length,
+                checks.length,
+                index -> checks[index] = check(holders.get(index), name, table.version(), inStore));
+        return new Inspection(table, List.of(checks));
+    }
+
+    private CopyCheck check(String holder, TableName name, long leastVersion, LongFunction<Census.Digest> inStore) {
+        try {
+            Census.Ask ask = new Census.Ask(name, leastVersion, Lookups.MAX_WAIT_MILLIS, Census.Depth.DIGEST);
+            Census.Report copy = node.members().call(holder, ask, 3_600_000);
+            node.catalog().sync();
+            Census.Report stored = inStore.apply(copy.version()).of(copy.version(), copy.stripes());
+            return new CopyCheck(holder, copy.version(), copy.rows(), copy.stripes(), copy.equals(stored));
+        } catch (AlmanacException e) {
+            return new CopyCheck(holder, 0, 0, StripeSet.NONE, null);
         }
-        return new Inspection(table, checks);
     }
 
     private Census.Digest digestInStore(TableName name, long version) {

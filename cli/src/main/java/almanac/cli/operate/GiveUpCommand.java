@@ -78,6 +78,9 @@ final class GiveUpCommand implements Callable<Integer> {
             case WHOLE_OBJECTS ->
                 "Nothing says whose rows this object holds, so its readable parts are lost for good too, and so are the past versions that need them."
                         + users;
+            case DATA_FILES ->
+                "Nothing says whose these data files are, and no table that can be read needs them. They are lost for good, even if the damage is mended."
+                        + users;
             case HIDDEN_RECORDS ->
                 "The objects that bad sectors hide in this log are lost for good on this store node. Any table that needs one which no other store node has stays damaged until it is replaced or dropped.";
         };

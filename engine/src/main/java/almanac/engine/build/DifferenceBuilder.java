@@ -74,6 +74,7 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
 
         return (repeats.isEmpty() && result.run().bytes() > room)
                         || !workshop.quotaAllows(upload.table(), file, result.run())
+                        || (!result.run().isEmpty() && !workshop.quotas().mayLinger(upload.table()))
                 ? null
                 : Replacement.ofDifference(
                         table.columns(), result.run(), result.changes(), result.rows(), endsWithLineBreak);

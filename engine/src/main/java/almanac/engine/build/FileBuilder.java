@@ -62,11 +62,14 @@ public final class FileBuilder {
         return rows.recordBytes() <= node.sizes().keyedBytes();
     }
 
-    /** Of a set that {@link #isSmall}. What fits into a pack stays inline. */
+    /** Of a set that {@link #isSmall}. What fits into a pack stays inline, if the quota lets it. */
     public FileLayer keyed(RowSet rows, boolean endsWithLineBreak, Workshop workshop, ObjectWriter objects) {
         Supplier<FileRef> build = () -> node.workspace().with(table.tenant(), COPIES * rows.recordBytes(), () -> {
             FileRef file = sort(rows.files());
-            return file.length() <= node.sizes().inlineBytes() ? file : objects.save(Address.Kind.BASE, file);
+            return file.length() <= node.sizes().inlineBytes()
+                            && workshop.quotas().mayLinger(table)
+                    ? file
+                    : objects.save(Address.Kind.BASE, file);
         });
         FileRef saved = workshop.inTurn(table.tenant(), rows.recordBytes(), build);
         return FileLayer.keyed(new FileSet(List.of(saved)), endsWithLineBreak);

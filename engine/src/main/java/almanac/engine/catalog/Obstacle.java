@@ -3,7 +3,7 @@ package almanac.engine.catalog;
 import java.util.List;
 
 /**
- * Damage that may hold purged rows, under the name of a segment or of a store node's log. It may also be the only hope for
+ * Damage that may hold purged rows, under the name of a segment or of a store node's log, or as {@link #UNOWNED_FILES}. It may also be the only hope for
  * saved rows, so erasures wait until it is mended or the operator gives it up. Whoever recorded it then removes the bytes, and
  * the record.
  *
@@ -16,6 +16,9 @@ public record Obstacle(Loss loss, int users, List<String> someUsers, boolean isG
     /** Starts the name of a log, which goes on with its node, a slash and its file. */
     public static final String LOGS = "log/";
 
+    /** The name of the data files that have no deed, and that a table which can't be read may need. From level 7. */
+    public static final String UNOWNED_FILES = "unowned-files";
+
     private static final int MOST_NAMED = 20;
 
     /** What goes if it is given up. */
@@ -25,7 +28,9 @@ public record Obstacle(Loss loss, int users, List<String> someUsers, boolean isG
         /** Nothing says whose the readable parts of the damaged packs or segment are. */
         WHOLE_OBJECTS,
         /** Behind the bad sectors of a log. */
-        HIDDEN_RECORDS
+        HIDDEN_RECORDS,
+        /** See {@link #UNOWNED_FILES}. */
+        DATA_FILES
     }
 
     public static Obstacle of(Loss loss, List<String> users) {

@@ -80,6 +80,8 @@ public final class Cleaner {
             List.of(ObjectNames.SEGMENTS, RUNS, Remnant.PREFIX, BASES, Deed.PREFIX, PARTS, ShareList.PREFIX);
     /** Each is a commit, so this many add about a quarter to a load of 4,000 edits a second. */
     private static final int RELOCATIONS_AT_ONCE = 8;
+    /** While commits are so slow that rounds leave some undone. They then begin a millisecond apart, which is no more load. */
+    private static final int MOST_RELOCATIONS_AT_ONCE = 64;
 
     /** What was seen beside a window. The erasures were recorded before the listings. The pointers are those that were due. */
     private record Look(
@@ -110,6 +112,7 @@ public final class Cleaner {
     private long horizonAtMillis;
     private Window.Start nextWindow = Window.Start.OF_PASS;
     private boolean isInFirstPass = true;
+    private int relocationsAtOnce = RELOCATIONS_AT_ONCE;
 
     public Cleaner(Node node, Writes writes) {
         this.node = node;
@@ -453,8 +456,14 @@ public final class Cleaner {
     /** Moves quiet tables out of old segments, for no longer than a round's pause at a time. */
     private void relocate(long claimsBefore) {
         List<TableName> tables = node.compute(() -> marks.needing(claimsBefore));
-        long deadline = node.nowMillis() + node.settings().cleaningMillis();
-        Tasks.forEach(node.scheduler(), tables.size(), RELOCATIONS_AT_ONCE, index -> {
+        long start = node.nowMillis();
+        long deadline = start + node.settings().cleaningMillis();
+        boolean isBehind = relocationsAtOnce > RELOCATIONS_AT_ONCE;
+        Tasks.forEach(node.scheduler(), tables.size(), relocationsAtOnce, index -> {
+            long earlyMillis = Math.min(start + index, deadline) - node.nowMillis();
+            if (isBehind && earlyMillis > 0) {
+                node.scheduler().sleep(earlyMillis);
+            }
             if (node.nowMillis() < deadline) {
                 TableName table = tables.get(index);
                 node.scheduler()
@@ -465,6 +474,7 @@ public final class Cleaner {
                                 () -> writes.send(table, new Operation.Relocate(claimsBefore)));
             }
         });
+        relocationsAtOnce = node.nowMillis() < deadline ? RELOCATIONS_AT_ONCE : MOST_RELOCATIONS_AT_ONCE;
     }
 
     private static List<Listed> ownedBy(Map<Long, List<Listed>> objects, LongPredicate owners) {

@@ -1,5 +1,11 @@
 package almanac.engine.clean;
 
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Erasure;
+import almanac.engine.catalog.Level;
+import almanac.engine.catalog.Obstacle;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
@@ -11,12 +17,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /** The {@link Deed}s of a {@link Window}'s owners. */
 record Deeds(Node node, Map<Long, List<Listed>> listed) {
     private static final int CALLS_AT_ONCE = 32;
+
+    /** That of {@link Obstacle#UNOWNED_FILES}. */
+    private static final int LEVEL = 7;
 
     /** More wait for the next pass, so that the first after an upgrade isn't held up. */
     private static final int MOST_ADDED = 2000;
@@ -29,6 +39,12 @@ record Deeds(Node node, Map<Long, List<Listed>> listed) {
         Set<Long> inDoubt = new HashSet<>(suspects);
         inDoubt.removeIf(owner -> open.contains(owner)
                 || dataFiles.getOrDefault(owner, List.of()).stream().allMatch(file -> live.keepsDataFile(file.name())));
+        Set<Long> unowned = new HashSet<>(inDoubt);
+        unowned.removeAll(listed.keySet());
+        if (areGivenUp(!unowned.isEmpty(), live)) {
+            suspects.removeAll(unowned);
+            inDoubt.removeAll(unowned);
+        }
         Map<Long, String> tables = tablesOf(inDoubt);
         boolean mayBeAnyones = tables.size() < inDoubt.size();
         Set<String> doubted = new HashSet<>();
@@ -40,6 +56,35 @@ record Deeds(Node node, Map<Long, List<Listed>> listed) {
             }
         });
         return table -> mayBeAnyones || doubted.contains(table);
+    }
+
+    /**
+     * Keeps the {@link Obstacle} of the files without a deed, while they hold up an erasure. The operator gives them up for the tables that
+     * it names, so it begins anew when another can't be read.
+     */
+    private boolean areGivenUp(boolean hasAny, Marks.Live live) {
+        Catalog catalog = node.catalog();
+        Versioned<Obstacle> known = catalog.read(Obstacle.FAMILY, Obstacle.UNOWNED_FILES);
+        if ((!hasAny && known.value() == null)
+                || Level.of(catalog) < LEVEL
+                || live.unreadable().containsValue(Marks.PIN)) {
+            return false;
+        }
+        boolean holdsUp = !live.unreadTables().isEmpty()
+                && catalog.stream(Erasure.FAMILY, "", "")
+                        .anyMatch(erasure -> !erasure.get().isDone());
+        Obstacle found = holdsUp
+                ? Obstacle.of(
+                        Obstacle.Loss.DATA_FILES,
+                        live.unreadTables().stream().sorted().toList())
+                : null;
+        if (found != null && found.givenUp().equals(known.value())) {
+            return true;
+        }
+        if (!Objects.equals(found, known.value())) {
+            Tasks.attempt("record an obstacle", () -> catalog.swap(new Transaction().replace(known, found)));
+        }
+        return false;
     }
 
     /** The tables of those owners whose deeds can be read. */

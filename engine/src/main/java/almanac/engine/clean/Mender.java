@@ -76,7 +76,7 @@ final class Mender {
     void mend(Set<Long> claims, LongPredicate isUnnamed, LongFunction<List<String>> users, PackShares.Choice purged) {
         unlisted.retainAll(claims);
         for (Versioned<Obstacle> known : node.catalog().list(Obstacle.FAMILY, "")) {
-            if (!mayBeInTheWay(known.name(), claims)) {
+            if (!known.name().equals(Obstacle.UNOWNED_FILES) && !mayBeInTheWay(known.name(), claims)) {
                 record(known, null);
             }
         }

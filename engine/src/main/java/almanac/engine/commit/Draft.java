@@ -361,7 +361,7 @@ final class Draft implements AutoCloseable {
     Share toShare() {
         // The mirror may not have shown a recovery or a forced start yet.
         transaction.require(recovered.unchanged());
-        return new Share(this, added, Horizon.of(node.catalog()), leftoverBytes());
+        return new Share(this, added, Horizon.of(node.catalog()), leftoverBytes(), lingeringBytes());
     }
 
     /** For runs that an upload has saved, and that no version will name. */
@@ -373,12 +373,13 @@ final class Draft implements AutoCloseable {
     private long leftoverBytes() {
         // An upload's end is remembered under its id, and perhaps under its key too.
         Map<Long, Long> reports = new HashMap<>();
+        long bytes = unusedBytes;
         for (Remembered remembered : added.values()) {
             if (remembered.outcome() instanceof Outcome.Ended end) {
                 reports.merge(end.upload(), end.reportBytes(), Math::max);
+                bytes += end.result() != null && end.result().preview() != null ? Leftovers.OUTCOME_BYTES : 0;
             }
         }
-        long bytes = unusedBytes;
         for (long report : reports.values()) {
             bytes += report;
         }
@@ -386,6 +387,13 @@ final class Draft implements AutoCloseable {
             bytes += Leftovers.displaced(before().base(), table.base());
         }
         return bytes == 0 || Level.of(node.catalog()) < Leftovers.LEVEL ? 0 : bytes;
+    }
+
+    private long lingeringBytes() {
+        return table.snapshot().base().address() instanceof Address.Inline
+                        && Level.of(node.catalog()) >= Leftovers.LEVEL
+                ? Leftovers.lingering(before().base(), table.base())
+                : 0;
     }
 
     /** {@code claim} is that of the pack which has its files. */

@@ -10,6 +10,7 @@ import almanac.format.cells.Key;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.HistoryBytes;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class Share {
     private final Map<Key, Remembered> outcomes;
     private final Horizon horizon;
     private final long leftoverBytes;
+    private final long lingeringBytes;
     private final long tag;
     private final boolean isBaseNew;
 
@@ -50,7 +52,8 @@ final class Share {
     private final Map<FileRef, FileRef> addresses = HashMap.newHashMap(5);
     private final List<Written> written = new ArrayList<>(5);
 
-    Share(Draft draft, Map<Key, Remembered> outcomes, Horizon horizon, long leftoverBytes) {
+    Share(Draft draft, Map<Key, Remembered> outcomes, Horizon horizon, long leftoverBytes, long lingeringBytes) {
+        this.lingeringBytes = lingeringBytes;
         this.leftoverBytes = leftoverBytes;
         this.draft = draft;
         this.outcomes = outcomes;
@@ -131,14 +134,19 @@ final class Share {
     }
 
     private Snapshot withLeftovers(Snapshot snapshot) {
-        return leftoverBytes == 0
-                ? snapshot
-                : snapshot.withHistoryBytes(snapshot.historyBytes()
-                        .plusLeftovers(
-                                draft.revision(),
-                                leftoverBytes,
-                                horizon.history().expiredBefore(),
-                                horizon.relocation().expiredBefore()));
+        if (leftoverBytes == 0 && lingeringBytes == 0) {
+            return snapshot;
+        }
+        long expiredBefore = horizon.history().expiredBefore();
+        long closedBefore = horizon.relocation().expiredBefore();
+        HistoryBytes bytes = snapshot.historyBytes();
+        if (leftoverBytes > 0) {
+            bytes = bytes.plusLeftovers(draft.revision(), leftoverBytes, expiredBefore, closedBefore);
+        }
+        if (lingeringBytes > 0) {
+            bytes = bytes.plusLingering(draft.revision(), lingeringBytes, expiredBefore, closedBefore);
+        }
+        return snapshot.withHistoryBytes(bytes);
     }
 
     /** A commit of edits adds its share of the pack to the history. Its snapshot is about as long as the last. */

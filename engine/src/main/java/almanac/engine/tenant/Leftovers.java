@@ -1,5 +1,6 @@
 package almanac.engine.tenant;
 
+import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
@@ -14,6 +15,9 @@ import java.util.Set;
 public final class Leftovers {
     /** From this level on, snapshots count them. */
     public static final int LEVEL = 7;
+
+    /** What a dry run's outcome counts for each key that it is remembered under. Compactions copy it several times. */
+    public static final int OUTCOME_BYTES = 250;
 
     /** The record of the keys that a table has is at most so many times its size. */
     private static final int RECORD_PER_TABLE = 3;
@@ -31,6 +35,22 @@ public final class Leftovers {
         // Of the inputs of a compaction, the history keeps only what the output lacks.
         boolean isCompaction = after.version() == before.version() && after.foldedAt() <= before.foldedAt();
         return Math.max(0, bytesOf(gone) - (isCompaction ? bytesOf(without(after.files(), before.files())) : 0));
+    }
+
+    /**
+     * What a whole file displaces of the table's file, and that stays for the history's length however many files follow: a small
+     * one, which lies in a pack, and differences. It refuses nothing: see {@link Quotas#mayLinger}.
+     */
+    public static long lingering(Base before, Base after) {
+        if (after.lineage().purges() != before.lineage().purges()
+                || after.lineage().tenure().version()
+                        == before.lineage().tenure().version()) {
+            return 0;
+        }
+        return bytesOf(without(before.file().files(), after.file().files()).stream()
+                .filter(file ->
+                        !(file.address() instanceof Address.Stored object && object.kind() == Address.Kind.BASE))
+                .toList());
     }
 
     /** Those that the history still has, and the record of the keys that merges have added and removed again. */

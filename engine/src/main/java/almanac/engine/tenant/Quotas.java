@@ -48,13 +48,15 @@ public final class Quotas {
      * @param historyBytes those of edits, and of earlier files as far as they count
      * @param bytes all that counts
      * @param leftoverBytes of {@link Leftovers}, which have a bound of their own
+     * @param lingeringBytes see {@link Leftovers#lingering}
      */
     public record Usage(
             Map<String, Long> tables,
             Map<String, Long> earlierFiles,
             long historyBytes,
             long bytes,
-            long leftoverBytes) {}
+            long leftoverBytes,
+            long lingeringBytes) {}
 
     /** @param generation of the tenant's record, which tells it from an earlier one of its name */
     private record Measured(long generation, long atMillis, int tables, CompletableFuture<Usage> usage) {
@@ -130,6 +132,14 @@ public final class Quotas {
     /** Whether the tenant's {@link Leftovers} have room for that file of a table. If not, it must not be written anew. */
     public boolean mayRewrite(TableName table, FileLayer file) {
         return !exceeds(FREE_QUOTAS, table, usage(table.tenant()).leftoverBytes() + Leftovers.bytesOf(file.files()));
+    }
+
+    /**
+     * Whether a table's next file may go into a pack, or be stored as a difference. If not, it becomes an object of its own, which is
+     * deleted as soon as later files have displaced it.
+     */
+    public boolean mayLinger(TableName table) {
+        return !exceeds(1, table, usage(table.tenant()).lingeringBytes());
     }
 
     private boolean exceeds(int quotas, TableName table, long leftoverBytes) {
@@ -264,6 +274,7 @@ public final class Quotas {
         Map<String, Long> earlierFiles = new HashMap<>();
         long[] editBytes = {0};
         long[] leftoverBytes = {0};
+        long[] lingeringBytes = {0};
         Horizon horizon = Horizon.of(node.catalog());
         long expiredBefore = horizon.history().expiredBefore();
         Tasks.forEach(node.scheduler(), tables.size(), READS_AT_ONCE, index -> {
@@ -277,6 +288,7 @@ public final class Quotas {
                 bytes.replace(pointer.name(), table.bytes() + table.paddingBytes());
                 editBytes[0] += table.snapshot().historyBytes().kept(expiredBefore);
                 leftoverBytes[0] += Leftovers.of(table, expiredBefore);
+                lingeringBytes[0] += table.snapshot().historyBytes().keptLingering(expiredBefore);
                 long fileBytes = table.base()
                         .earlier(expiredBefore, horizon.undo().expiredBefore())
                         .fileBytes();
@@ -286,7 +298,8 @@ public final class Quotas {
             });
         });
         long historyBytes = editBytes[0] + countedOfFiles(tenant, sum(earlierFiles));
-        return new Usage(bytes, earlierFiles, historyBytes, historyBytes + sum(bytes), leftoverBytes[0]);
+        return new Usage(
+                bytes, earlierFiles, historyBytes, historyBytes + sum(bytes), leftoverBytes[0], lingeringBytes[0]);
     }
 
     /** Earlier files, those of dropped tables too, are free up to what nightly files that fill the quota would leave. */

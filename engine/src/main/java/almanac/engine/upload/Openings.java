@@ -10,6 +10,7 @@ import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadHead;
+import almanac.engine.protocol.UploadPlan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,12 @@ final class Openings {
                     log.checkRoom(draft);
                     begin(draft);
                 });
+            } else if (!draft.plan().commits() && !(draft.plan() instanceof UploadPlan.Restore)) {
+                // Once it is open, even its refusal would be stored.
+                keyed.checkUnlessRetried(
+                        draft.table(),
+                        draft.request(),
+                        () -> log.workshop().quotas().requireFewLeftovers(draft.table(), false));
             }
             Outcome outcome = log.writes().send(draft.table(), new Operation.OpenUpload(draft, small));
             if (outcome instanceof Outcome.Refused(Problem problem)) {

@@ -128,7 +128,7 @@ public final class PartUploads {
                         ? refuse(table, request, e.problem(), counted.soFar())
                         : null;
                 if (outcome == null) {
-                    throw e;
+                    throw e.code() == ErrorCode.STORAGE_FULL ? withKeptRoom(e, id) : e;
                 }
                 if (outcome instanceof Outcome.PartSaved && counted.soFar().length() > 0) {
                     // Too much has been read to tell whether the twin had these bytes. The next try can.
@@ -146,6 +146,22 @@ public final class PartUploads {
             }
             throw Request.keyReused();
         });
+    }
+
+    /** The upload stays open, since room may be made and the part sent again. */
+    private AlmanacException withKeptRoom(AlmanacException refusal, long id) {
+        long bytes = Part.all(node.catalog(), id).values().stream()
+                .mapToLong(part -> part.get().recordBytes())
+                .sum();
+        Problem problem = refusal.problem();
+        return bytes == 0 || !Upload.isRecorded(node.catalog(), id)
+                ? refusal
+                : new AlmanacException(new Problem(
+                        problem.code(),
+                        problem.message() + (problem.message().endsWith(".") ? "" : ".") + " Upload " + Ids.text(id)
+                                + " stays open, and the store keeps its " + bytes
+                                + " bytes of rows until it is aborted. Abort it, unless you will send the rest.",
+                        problem.details()));
     }
 
     /** The request's earlier outcome, or null if it has none and its token may take part in the upload. */

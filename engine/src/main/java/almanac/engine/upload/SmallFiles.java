@@ -66,6 +66,9 @@ final class SmallFiles {
 
     private @Nullable SmallFile build(Upload draft, Intake intake) {
         long roomBytes = Math.min(log.checkRoom(draft), node.sizes().inlineBytes());
+        if (!log.workshop().quotas().mayLinger(draft.table())) {
+            return null;
+        }
         List<String> header = intake.header(draft);
         Table table = node.table(draft.table());
         Schema schema = draft.columns().schemaFor(table, header);

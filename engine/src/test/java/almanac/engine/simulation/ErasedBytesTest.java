@@ -193,6 +193,34 @@ class ErasedBytesTest {
         });
     }
 
+    @Test
+    void filesWithoutADeedAreNamedAndGoOnceTheyAreGivenUp() {
+        Scene.largeForADay(scene -> {
+            List<String> failed = failUploadBesideAnUnreadableTable(
+                    scene,
+                    false,
+                    () -> scene.cluster.objects.names(Deed.PREFIX).forEach(scene.cluster.objects::condemn));
+            scene.cluster.objects.names(Deed.PREFIX).forEach(scene.cluster.objects::loseObject);
+            scene.outside.sleep(MINUTES);
+            Obstacle obstacle = scene.cluster.pointers.get(Obstacle.FAMILY, Obstacle.UNOWNED_FILES);
+            assertThat(obstacle.someUsers()).containsExactly(OTHER.toString());
+            assertThat(scene.cluster.objects.names("base/")).containsAll(failed);
+            assertThat(isDone(scene, TABLE)).isFalse();
+
+            scene.call(engine -> {
+                var catalog = engine.node().catalog();
+                return catalog.swap(new Transaction()
+                        .replace(catalog.read(Obstacle.FAMILY, Obstacle.UNOWNED_FILES), obstacle.givenUp()));
+            });
+            awaitDone(scene);
+            scene.outside.sleep(MINUTES);
+
+            assertThat(scene.cluster.objects.names("base/")).doesNotContainAnyElementsOf(failed);
+            assertThat(scene.cluster.pointers.names(Obstacle.FAMILY)).isEmpty();
+            assertThat(scene.rows()).hasSize(20);
+        });
+    }
+
     /** Purges the table, and returns the data files of its upload that was aborted. */
     private static List<String> failUploadBesideAnUnreadableTable(
             Scene scene, boolean isOfAnEarlierRelease, Runnable beforeTheAbort) {

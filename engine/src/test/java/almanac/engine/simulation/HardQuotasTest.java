@@ -2,10 +2,13 @@ package almanac.engine.simulation;
 
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Transaction;
@@ -21,7 +24,6 @@ import almanac.engine.history.History;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
-import almanac.engine.storage.ObjectNames;
 import almanac.engine.tenant.Crowding;
 import almanac.engine.tenant.Quotas;
 import almanac.engine.tenant.Room;
@@ -36,7 +38,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -282,6 +284,22 @@ class HardQuotasTest {
     }
 
     @Test
+    void storeKeepsOnlyAFewOfASmallTablesEarlierFiles() {
+        withLowBounds(scene -> {
+            replaceOften(scene, true);
+            scene.outside.sleep(60_000);
+
+            String stored = scene.cluster.objects.names("").stream()
+                    .map(name -> new String(scene.cluster.objects.saved(name), ISO_8859_1))
+                    .collect(Collectors.joining());
+            // About five fill the quota, and the history has the last four.
+            assertThat(IntStream.range(10, 60).filter(round -> stored.split("v" + round, -1).length > 100))
+                    .containsExactly(56, 57, 58, 59);
+        });
+    }
+
+    /** What is left are the records of each commit. */
+    @Test
     @KnownBug("room-outside-quotas")
     void earlierFilesOfASmallTableTakeOnlyAFewTimesTheQuota() {
         withLowBounds(scene -> {
@@ -289,6 +307,67 @@ class HardQuotasTest {
             scene.outside.sleep(60_000);
 
             assertThat(storedBytes(scene, "")).isLessThan(10 * LOW_QUOTA);
+        });
+    }
+
+    @Test
+    void differencesOfFrequentReplacesStopOnceTheyPassTheQuota() {
+        Scene.play(86_400_000, new Settings.Sizes(100, 100, 2000, 4000, 3000, 3000, 20_000, 20), 50, scene -> {
+            scene.auditor.stop();
+            scene.replace("", Scene.file(1000, "v"));
+            long quota = 2 * usage(scene).bytes();
+            limit(scene, Limit.STORAGE_BYTES, quota);
+            int asDifferences = 0;
+            for (int round = 0; round < 60; round++) {
+                String[] file = Scene.file(1000, "v");
+                for (int row = 0; row < 1000; row += 10) {
+                    file[row + 1] = "k" + row + "," + round;
+                }
+                scene.replace("", file);
+                Table table = scene.call(engine -> new History(engine.node()).latest(TABLE));
+                asDifferences += table.base().file().differences().isEmpty() ? 0 : 1;
+            }
+
+            assertThat(asDifferences).isPositive();
+            assertThat(usage(scene).lingeringBytes()).isBetween(quota, 3 * quota / 2);
+            assertThat(scene.rows()).hasSize(1000).contains("k0,59");
+        });
+    }
+
+    @Test
+    @KnownBug("room-outside-quotas")
+    void outcomesOfRefusedRequestsTakeOnlyAFewTimesTheQuota() {
+        withLowBounds(scene -> {
+            scene.auditor.stop();
+            limit(scene, Limit.STORAGE_BYTES, LOW_QUOTA);
+            scene.replace("", "id,a", "k,1");
+            for (int request = 0; request < 300; request++) {
+                assertThatThrownBy(() -> scene.replace("", "id,a", "k,1", "k,2"))
+                        .isInstanceOf(AlmanacException.class);
+            }
+            scene.outside.sleep(60_000);
+
+            assertThat(storedBytes(scene, "")).isLessThan(10 * LOW_QUOTA);
+        });
+    }
+
+    @Test
+    void partThatFindsNoRoomSaysWhatItsUploadKeeps() {
+        Scene.small(scene -> {
+            scene.replace("", Scene.file(200, "1"));
+            List<Long> open = new ArrayList<>();
+            openWithAPart(scene, open);
+            limit(scene, Limit.STORAGE_BYTES, 100);
+            long id = open.getFirst();
+            Ask ask = scene.upload(TABLE, "", "id,a", "last,1");
+            Body part = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+
+            assertThatThrownBy(() -> scene.call(engine -> engine.builder()
+                            .parts()
+                            .putPart(TABLE, new Caller("", "second"), id, 2, part, Encoding.PLAIN)))
+                    .hasMessageContaining("storage_full")
+                    .hasMessageContaining("Upload " + Ids.text(id) + " stays open")
+                    .hasMessageContaining("until it is aborted");
         });
     }
 
@@ -416,23 +495,13 @@ class HardQuotasTest {
     }
 
     @Test
-    void listsOfDryRunsAreRefusedOrCounted() {
-        assertDryRunsAreBoundedIn(HardQuotasTest::bytesOfUploadsRuns);
-    }
-
-    @Test
-    @KnownBug("room-outside-quotas")
-    void outcomesOfDryRunsAreRefusedOrCountedToo() {
-        assertDryRunsAreBoundedIn(scene -> storedBytes(scene, "run/"));
-    }
-
-    private static void assertDryRunsAreBoundedIn(ToLongFunction<Scene> storedBytes) {
+    void listsAndOutcomesOfDryRunsAreRefusedOrCounted() {
         Scene.largeForADay(scene -> {
             scene.replace("", Scene.file(40, "0"));
             scene.replace("", Scene.file(40, "1"));
             long quota = 2 * usage(scene).bytes();
             limit(scene, Limit.STORAGE_BYTES, quota);
-            long before = storedBytes.applyAsLong(scene);
+            long before = storedBytes(scene, "run/");
 
             long answered = IntStream.range(1, 20)
                     .filter(_ -> isLetIn(scene, "mode=edits&base=1&dry_run=true", "1"))
@@ -441,7 +510,7 @@ class HardQuotasTest {
 
             assertThat(answered).isBetween(2L, 18L);
             // They are refused only past three times the quota, so less would mean that the measure misses the lists.
-            assertThat(storedBytes.applyAsLong(scene) - before)
+            assertThat(storedBytes(scene, "run/") - before)
                     .isBetween(3 * quota, usage(scene).bytes() + 4 * quota - 1);
         });
     }
@@ -455,15 +524,6 @@ class HardQuotasTest {
             assertThat(refusal.code()).isEqualTo(ErrorCode.STORAGE_FULL);
             return false;
         }
-    }
-
-    /** A claim is numbered by its revision. Claims own the runs of outcomes, to which even a refused request adds. */
-    private static long bytesOfUploadsRuns(Scene scene) {
-        long revision = scene.front.engine.node().catalog().revision();
-        return scene.cluster.objects.names("run/").stream()
-                .filter(name -> ObjectNames.owner(name) > revision)
-                .mapToLong(name -> scene.cluster.objects.saved(name).length)
-                .sum();
     }
 
     private static long storedBytes(Scene scene, String prefix) {

@@ -10,6 +10,7 @@ import almanac.engine.clean.Sweep;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.Role;
+import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.Label;
@@ -19,7 +20,9 @@ import almanac.format.bytes.Address;
 import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -81,6 +84,30 @@ class LargeStoreTest {
     }
 
     /** Every owner that waits for the history to pass is listed in a sweep, and a builder mirrors all of those. */
+    @Test
+    void quietTablesLeaveOldSegmentsInTimeThoughCommitsAreSlow() {
+        Scene.play(60_000, Settings.Sizes.DEFAULT, 1000, scene -> {
+            scene.auditor.stop();
+            FairnessTest.all(
+                    600, name -> scene.start(scene.upload(new TableName("acme", "quiet" + name), "", "id,a", "k,1")));
+            Map<String, Integer> born = new TreeMap<>();
+            int oldest = 0;
+            for (int second = 0; second < 600; second++) {
+                Network.Hold slow = scene.network.holdRequests(Scene.starting("put pack/"));
+                scene.outside.sleep(1000);
+                slow.release();
+                for (String name : scene.cluster.objects.names("segment/")) {
+                    born.putIfAbsent(name, second);
+                    oldest = Math.max(oldest, second - born.get(name));
+                }
+            }
+
+            // A table stays in a segment for the history's length, the history then keeps that, and each step takes a
+            // round.
+            assertThat(oldest).isLessThan(210);
+        });
+    }
+
     @Test
     @KnownBug("cleaner-lists-the-whole-store")
     void builderHoldsNoMoreOwnersWhenTheStoreHasFourTimesAsMany() {

@@ -77,6 +77,60 @@ class ShardedFileTest {
     }
 
     @Test
+    void inspectionOfABusyTableAsksAllCopiesAtOnce() {
+        Scene.nightly(scene -> {
+            scene.auditor.stop();
+            createInShards(scene, 1, 3);
+            scene.replace("", file(1000, "first"));
+            Network.Hold slow = scene.network.holdReplies(Scene.starting("Count-rows"));
+
+            CompletableFuture<Tables.Inspection> inspection =
+                    scene.front.serve(engine -> engine.tables().inspect(TABLE));
+            scene.outside.sleep(500);
+            long before = scene.put("k1", "a=later") - 1;
+            assertThat(slow.count()).isEqualTo(3);
+            slow.release();
+
+            assertThat(scene.outside.await(inspection).copies())
+                    .hasSize(3)
+                    .allMatch(copy -> copy.version() == before && Boolean.TRUE.equals(copy.matches()));
+        });
+    }
+
+    @Test
+    @KnownBug("power-cut-damages-dormant-copies")
+    void inspectionReadsTheFileOnceThoughItsCopiesDifferByAnEdit() {
+        Scene.nightly(scene -> {
+            scene.auditor.stop();
+            createInShards(scene, 1, 3);
+            scene.replace("", file(1000, "first"));
+            scene.outside.sleep(60_000);
+            List<Network.Message> reads = new ArrayList<>();
+            scene.network.watch(message -> {
+                if (message.what().startsWith("get base/")) {
+                    reads.add(message);
+                }
+            });
+            scene.call(engine -> engine.tables().inspect(TABLE));
+            int ofOneScan = reads.size();
+            reads.clear();
+            String late = scene.cluster.with(Role.SERVE).getFirst().id;
+            Network.Hold slow = scene.network.holdRequests(
+                    Scene.starting("Count-rows").and(message -> message.to().equals(late)));
+
+            CompletableFuture<Tables.Inspection> inspection =
+                    scene.front.serve(engine -> engine.tables().inspect(TABLE));
+            scene.outside.sleep(500);
+            scene.put("k1", "a=later");
+            scene.outside.sleep(500);
+            slow.release();
+            scene.outside.await(inspection);
+
+            assertThat(reads.size()).isEqualTo(ofOneScan);
+        });
+    }
+
+    @Test
     void holdersStageExcerptsAndNoBuilderOpensTheFile() {
         Scene.nightly(scene -> {
             createInShards(scene, 8, 1);

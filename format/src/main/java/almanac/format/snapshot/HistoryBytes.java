@@ -10,9 +10,10 @@ import java.util.List;
  *
  * @param spans of its edits
  * @param leftovers of what its uploads have left behind. Always empty before level 7
+ * @param lingering of its replaced files that stay until the history has passed them. Likewise
  */
-public record HistoryBytes(List<Span> spans, List<Span> leftovers) {
-    public static final HistoryBytes NONE = new HistoryBytes(List.of(), List.of());
+public record HistoryBytes(List<Span> spans, List<Span> leftovers, List<Span> lingering) {
+    public static final HistoryBytes NONE = new HistoryBytes(List.of(), List.of(), List.of());
 
     public record Span(long firstRevision, long lastRevision, long bytes) {}
 
@@ -23,12 +24,18 @@ public record HistoryBytes(List<Span> spans, List<Span> leftovers) {
     public HistoryBytes plus(long revision, long bytes, long expiredBefore, long closedBefore) {
         return new HistoryBytes(
                 plus(spans, revision, bytes, expiredBefore, closedBefore),
-                keptLeftovers(expiredBefore) > 0 ? leftovers : List.of());
+                keptLeftovers(expiredBefore) > 0 ? leftovers : List.of(),
+                keptLingering(expiredBefore) > 0 ? lingering : List.of());
     }
 
     /** As {@link #plus}. */
     public HistoryBytes plusLeftovers(long revision, long bytes, long expiredBefore, long closedBefore) {
-        return new HistoryBytes(spans, plus(leftovers, revision, bytes, expiredBefore, closedBefore));
+        return new HistoryBytes(spans, plus(leftovers, revision, bytes, expiredBefore, closedBefore), lingering);
+    }
+
+    /** As {@link #plus}. */
+    public HistoryBytes plusLingering(long revision, long bytes, long expiredBefore, long closedBefore) {
+        return new HistoryBytes(spans, leftovers, plus(lingering, revision, bytes, expiredBefore, closedBefore));
     }
 
     private static List<Span> plus(List<Span> spans, long revision, long bytes, long expiredBefore, long closedBefore) {
@@ -50,6 +57,10 @@ public record HistoryBytes(List<Span> spans, List<Span> leftovers) {
         return kept(leftovers, expiredBefore);
     }
 
+    public long keptLingering(long expiredBefore) {
+        return kept(lingering, expiredBefore);
+    }
+
     private static long kept(List<Span> spans, long expiredBefore) {
         return spans.stream()
                 .filter(span -> span.lastRevision() >= expiredBefore)
@@ -57,7 +68,7 @@ public record HistoryBytes(List<Span> spans, List<Span> leftovers) {
                 .sum();
     }
 
-    /** Without the leftovers, which are a field of the {@link Snapshot}. */
+    /** Only the edits. The others are fields of the {@link Snapshot}. */
     void encode(Encoder out) {
         encodeSpans(spans, out);
     }

@@ -35,9 +35,10 @@ public record Snapshot(
     private static final int FORMAT_VERSION = 4;
 
     private static final int LEFTOVERS_TAG = 1;
+    private static final int LINGERING_TAG = 2;
 
     /** Of its {@link Tagged} fields. */
-    private static final int LAST_TAG = LEFTOVERS_TAG;
+    private static final int LAST_TAG = LINGERING_TAG;
 
     private static final int LINK_STRIDE_BITS = 5;
     private static final int TOP_LINK_LEVEL = 4;
@@ -187,6 +188,7 @@ public record Snapshot(
         Encoder out = new Encoder(512).number(FORMAT_VERSION).number(version).number(seed);
         new Tagged()
                 .with(LEFTOVERS_TAG, historyBytes.leftovers(), List.of(), HistoryBytes::encodeSpans)
+                .with(LINGERING_TAG, historyBytes.lingering(), List.of(), HistoryBytes::encodeSpans)
                 .encode(out);
         base.encode(out);
         out.list(edits, Run::encode)
@@ -241,7 +243,8 @@ public record Snapshot(
                 in.list(from -> new Link(from.number(), FileRef.decode(from), from.number())),
                 new HistoryBytes(
                         format == 1 ? List.of() : HistoryBytes.decodeSpans(in),
-                        head.tagged.get(LEFTOVERS_TAG, List.of(), HistoryBytes::decodeSpans)));
+                        head.tagged.get(LEFTOVERS_TAG, List.of(), HistoryBytes::decodeSpans),
+                        head.tagged.get(LINGERING_TAG, List.of(), HistoryBytes::decodeSpans)));
     }
 
     /** Links go to the previous version and to the last multiple of each power of 32, so any version is few reads away. */

@@ -1,6 +1,7 @@
 package almanac.server.node;
 
 import almanac.engine.catalog.Membership;
+import almanac.engine.catalog.Obstacle;
 import almanac.engine.core.Role;
 import almanac.engine.members.Wait;
 import almanac.engine.port.StoreNodes;
@@ -37,8 +38,9 @@ record Verdict(StandIns nodes, List<Wait> waits) {
         waits.forEach(wait -> reasons.add(wait.text()));
         obstacles()
                 .forEach(name -> reasons.add(
-                        name + " is damaged and may hold purged rows, so erasures wait. `almanac cluster give-up "
-                                + name + "` says what it costs to end that."));
+                        name + (name.equals(Obstacle.UNOWNED_FILES) ? " may be a damaged table's" : " is damaged")
+                                + " and may hold purged rows, so erasures wait. `almanac cluster give-up " + name
+                                + "` says what it costs to end that."));
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("verdict", !outages.isEmpty() ? "down" : reasons.isEmpty() ? "ok" : "degraded");
         status.put("reasons", reasons);
