@@ -15,9 +15,11 @@ import almanac.engine.port.PointerStore.SwapResult.Applied;
 import almanac.server.identity.Inquest;
 import almanac.server.identity.Refusal;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -237,17 +239,25 @@ class PointerRecoveryTest {
         }
     }
 
-    private static List<Path> filesWith(String text, PointerGroup group) throws IOException {
+    private static List<Path> filesWith(String text, PointerGroup group) {
         List<Path> found = new ArrayList<>();
-        for (int member = 0; member < 4; member++) {
-            for (String prefix : List.of("log_", "snapshot")) {
-                for (Path file : group.files(member, prefix)) {
-                    if (Files.readString(file, ISO_8859_1).contains(text)) {
-                        found.add(file);
+        await("no election renames a segment meanwhile", () -> {
+            found.clear();
+            try {
+                for (int member = 0; member < 4; member++) {
+                    for (String prefix : List.of("log_", "snapshot")) {
+                        for (Path file : group.files(member, prefix)) {
+                            if (Files.readString(file, ISO_8859_1).contains(text)) {
+                                found.add(file);
+                            }
+                        }
                     }
                 }
+                return true;
+            } catch (NoSuchFileException | UncheckedIOException _) {
+                return false;
             }
-        }
+        });
         return found;
     }
 
