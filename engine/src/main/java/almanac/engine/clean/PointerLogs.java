@@ -56,7 +56,11 @@ final class PointerLogs {
                         .map(Membership.Entry::id)
                         .toList();
         long deadline = node.nowMillis() + PATIENCE_MILLIS;
-        while (!(keeping = node.catalog().forgetThrough(revision, keeping)).isEmpty()) {
+        while (true) {
+            keeping = node.catalog().forgetThrough(revision, keeping);
+            if (keeping.isEmpty()) {
+                return;
+            }
             if (node.nowMillis() > deadline) {
                 throw ErrorCode.UNAVAILABLE.because("The pointer nodes " + keeping
                         + " still have their old logs, which may quote purged values. Start, replace or remove them.");
