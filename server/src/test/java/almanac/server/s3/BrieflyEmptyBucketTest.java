@@ -136,6 +136,8 @@ class BrieflyEmptyBucketTest {
 
             if (succeeds(store.put(name, new byte[1], ObjectStore.Lane.BULK))) {
                 assertThat(bucket).contains(name);
+            } else {
+                assertThat(ways).as("the requests that met the empty server").isNotZero();
             }
         }
     }
