@@ -98,7 +98,10 @@ final class EarlyReads {
     boolean offer(Waiting waiting, boolean isBusy) {
         Table table = likely.get();
         Operation operation = waiting.write().operation();
-        if (isBusy && table != null && operation instanceof Operation.Compact compact) {
+        if (isBusy
+                && table != null
+                && operation instanceof Operation.Compact compact
+                && !compact.inputs().isEmpty()) {
             start(() -> {
                 Tasks.attempt("read ahead", () -> readFor(compact, table.snapshot()));
                 onRead.accept(List.of(waiting));

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Writes;
+import almanac.format.snapshot.Commit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +35,23 @@ class EarlyReadsTest {
 
             assertThat(put).isCompletedWithValue(3L);
             scene.cluster.objects.mostPromptBytes = Integer.MAX_VALUE;
+        });
+    }
+
+    /** A forced start sends such a write. Any warning fails the simulation. */
+    @Test
+    void compactionOfNothingNeedsNoReadInABusyTable() {
+        Scene.small(scene -> {
+            scene.replace("", Scene.file(1, "first"));
+            Operation nothing = new Operation.Compact(List.of(), Commit.NO_CHANGE, 0, List.of());
+            for (int millis = 0; millis < 30; millis++) {
+                CompletableFuture<Long> put = scene.start(scene.edit(TABLE, Edit.Op.PUT, "k0", "a=" + millis));
+                scene.outside.sleep(millis);
+                scene.call(engine -> new Writes(engine.node()).send(TABLE, nothing));
+                scene.outside.await(put);
+            }
+
+            assertThat(scene.rows()).containsExactly("k0,29");
         });
     }
 
