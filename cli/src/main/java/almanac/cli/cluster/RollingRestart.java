@@ -113,7 +113,7 @@ final class RollingRestart {
                 || !status.of(node).path("membership").asString("staying").equals("staying");
     }
 
-    /** Until the node says that it is ready, or has stopped. Or it says that it isn't, after an election would have ended, and no vote hangs on it. */
+    /** Until the node says that it is ready, or has stopped. Or it says that it isn't, after an election would have ended, and no vote or edit hangs on it. */
     private Watch.Status awaitReadyOrStuck(ClusterConfig cluster, NodeConfig node, long sinceNanos)
             throws IOException, InterruptedException {
         AtomicReference<Watch.Status> last = new AtomicReference<>();
@@ -126,7 +126,8 @@ final class RollingRestart {
             return status.isAnswer()
                     && (force
                             || (System.nanoTime() - sinceNanos > ELECTION.toNanos()
-                                    && !isNeededVoter(status.of(node))));
+                                    && !isNeededVoter(status.of(node))
+                                    && !isNeededStore(cluster, node, status)));
         });
         return requireNonNull(last.get());
     }
@@ -136,6 +137,16 @@ final class RollingRestart {
         return status.at("/pointer/ready").asBoolean(false)
                 && status.at("/pointer/voters").valueStream().count() >= 3
                 && !status.at("/pointer/safe_to_stop").asBoolean(false);
+    }
+
+    /** The same for its store. */
+    private static boolean isNeededStore(ClusterConfig cluster, NodeConfig node, Watch.Status status) {
+        List<NodeConfig> stores = cluster.listedStores().stream()
+                .filter(store -> !status.lacks(store))
+                .toList();
+        Predicate<NodeConfig> takesEdits =
+                store -> status.of(store).at("/store/takes_edits").asBoolean(false);
+        return stores.size() >= 3 && takesEdits.test(node) && !stores.stream().allMatch(takesEdits);
     }
 
     /** A node that is unready in another role goes on answering from its copies. */
@@ -320,7 +331,8 @@ final class RollingRestart {
         return switch (role) {
             case POINTER ->
                 !cluster.voters().contains(node)
-                        || status.of(node).at("/pointer/safe_to_stop").asBoolean(false);
+                        || status.of(node).at("/pointer/safe_to_stop").asBoolean(false)
+                        || (!status.of(node).has("pointer") && haveMajorityWithout(cluster, node, status));
             case STORE ->
                 others.listedStores().stream()
                         .allMatch(store -> status.isReadyButForRoom(store)
@@ -328,6 +340,15 @@ final class RollingRestart {
             case COMMIT, BUILD -> others.with(role).stream().anyMatch(status::isReadyButForRoom);
             case SERVE -> true;
         };
+    }
+
+    /** For a voter that is silent, and so can't speak for itself. */
+    private static boolean haveMajorityWithout(ClusterConfig cluster, NodeConfig node, Watch.Status status) {
+        long ready = cluster.voters().stream()
+                .filter(voter -> !voter.equals(node)
+                        && status.of(voter).at("/pointer/ready").asBoolean(false))
+                .count();
+        return ready > cluster.voters().size() / 2;
     }
 
     private static boolean isBehind(Watch.Status status, NodeConfig store) {

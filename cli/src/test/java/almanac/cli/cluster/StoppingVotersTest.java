@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +38,8 @@ class StoppingVotersTest {
     /** More than a command asks for before it decides. */
     private static final int SEVERAL = 8;
 
+    private static final String READY_VOTER = "\"ready\":true,\"pointer\":{\"ready\":true}";
+
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<String> steps = new ArrayList<>();
     private final AtomicInteger asked = new AtomicInteger();
@@ -47,7 +51,7 @@ class StoppingVotersTest {
     private volatile int newFromCount;
 
     StoppingVotersTest(@TempDir Path folder) throws IOException {
-        ClusterFiles.Member voter = new ClusterFiles.Member(HOST, List.of(Role.POINTER));
+        ClusterFiles.Member voter = new ClusterFiles.Member(HOST, List.of(Role.POINTER, Role.STORE));
         cluster = ClusterFiles.create(
                 folder,
                 List.of(
@@ -83,6 +87,33 @@ class StoppingVotersTest {
         restart(RollingRestart.Scope.ALL).prepareStop(cluster, voters.getFirst());
 
         assertThat(asked).hasValueGreaterThan(SEVERAL);
+    }
+
+    @Test
+    void silentVoterThatIsTheOnlyBuilderIsSparedOnTheOthersWord() throws Exception {
+        NodeConfig silent = voters.getFirst();
+        answer(cluster.nodes(), (node, _) -> node.equals(silent) ? "\"ready\":false" : READY_VOTER);
+        servers.getFirst().stop(0);
+
+        restart(RollingRestart.Scope.ALL).prepareStop(cluster, silent);
+
+        assertThat(steps).anyMatch(step -> step.startsWith("Too few nodes can stand in"));
+    }
+
+    /** The other store returns only after the time that the command gives an election. */
+    @Test
+    void nodeThatIsUnreadyInAnotherRoleIsNotPassedWhileEditsNeedItsStore() throws Exception {
+        NodeConfig unready = cluster.nodes().getLast();
+        CompletableFuture<Boolean> returned =
+                new CompletableFuture<Boolean>().completeOnTimeout(true, 13, TimeUnit.SECONDS);
+        answer(
+                cluster.nodes(),
+                (node, _) -> "\"ready\":false,\"store\":{\"takes_edits\":" + (node.equals(unready) || returned.isDone())
+                        + "}");
+
+        restart(RollingRestart.Scope.ALL).prepareStop(cluster, unready);
+
+        assertThat(returned).isDone();
     }
 
     @Test
@@ -146,17 +177,24 @@ class StoppingVotersTest {
 
     /** Only these nodes are members. Each one's entry has the fields for that count of all questions so far. */
     private void answer(List<NodeConfig> members, IntFunction<String> fields) throws IOException {
+        answer(members, (_, count) -> fields.apply(count));
+    }
+
+    private void answer(List<NodeConfig> members, BiFunction<NodeConfig, Integer, String> fields) throws IOException {
         for (NodeConfig node : members) {
             HttpServer server =
                     HttpServer.create(new InetSocketAddress(HOST, node.url().getPort()), 0);
             server.createContext("/", exchange -> {
                 int count = asked.incrementAndGet();
-                String now = fields.apply(count);
                 int uptimeMillis = newFromCount > 0 && count >= newFromCount ? 0 : 3_600_000;
                 byte[] status = members.stream()
                         .map(member ->
                                 "{\"id\":\"%s\",\"up\":true,\"config\":{\"own_digest\":\"%s\",\"uptime_ms\":%d},%s}"
-                                        .formatted(member.id(), cluster.digestFor(member.id()), uptimeMillis, now))
+                                        .formatted(
+                                                member.id(),
+                                                cluster.digestFor(member.id()),
+                                                uptimeMillis,
+                                                fields.apply(member, count)))
                         .collect(Collectors.joining(",", "{\"verdict\":\"ok\",\"nodes\":[", "]}"))
                         .getBytes(UTF_8);
                 exchange.sendResponseHeaders(200, status.length);
