@@ -102,7 +102,7 @@ public final class ClassArchive {
                         Thread.sleep(
                                 delay.plusMillis(ThreadLocalRandom.current().nextLong(delay.toMillis())));
                         make(Path.of(destination), classes, new FreeMemory(Path.of("/")));
-                    } catch (IOException | InterruptedException e) {
+                    } catch (IOException | InterruptedException | RuntimeException e) {
                         log.info("This node's next start will have no archive of its classes: {}", e.toString());
                     }
                 })
