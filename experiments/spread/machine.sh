@@ -119,6 +119,7 @@ case $role:$case in
     for number in $(seq "$REPLACES"); do
       at $((first + (number - 1) * PERIOD))
       upload "$number"
+      sleep 3 # The observer must have told its model of the next upload before that opens.
     done ;;
   send:midnight)
     await_cluster
