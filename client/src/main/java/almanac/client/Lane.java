@@ -58,6 +58,7 @@ final class Lane {
     /** Since when lookups have found no link open. */
     private @Nullable Long cutOffAtNanos;
 
+    private long movesSeen;
     private boolean ticking;
     private boolean closed;
 
@@ -210,6 +211,8 @@ final class Lane {
             }
             fail(lookup, problem);
         } else {
+            // Its table may have moved meanwhile.
+            lookup.route = null;
             goOn(lookup, choose(lookup));
             startTicking();
         }
@@ -311,6 +314,10 @@ final class Lane {
         if (--openLinks == 0) {
             http.forgetAnswers();
         }
+    }
+
+    void notePutOff() {
+        routes.noteWait();
     }
 
     ResendBudget resends() {
@@ -521,6 +528,11 @@ final class Lane {
     private void tick() {
         ticking = false;
         long nowNanos = System.nanoTime();
+        long moves = routes.moves();
+        if (moves != movesSeen) {
+            movesSeen = moves;
+            links.all().forEach(Link::reroute);
+        }
         for (Link link : links.all()) {
             if (link.tick(nowNanos)) {
                 startTicking();

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -284,6 +285,15 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
         return true;
     }
 
+    /** Lets the lookups that it has yet to send choose their node anew, as tables have moved. */
+    void reroute() {
+        if (state == State.READY) {
+            List<PendingLookup> unsent = new ArrayList<>();
+            backlog.removeAll(unsent::add);
+            unsent.forEach(lookup -> lane.sendElsewhere(this, lookup));
+        }
+    }
+
     private boolean isToBeResent(int keys, long nowNanos, long sentAtNanos, boolean isSilent) {
         return nowNanos - sentAtNanos > options.lateNanos()
                 || (isSilent && lane.resends().trySpend(keys, nowNanos));
@@ -392,6 +402,7 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
             }
             if (isPutOff) {
                 putOff.add(lookup, sent.atNanos);
+                lane.notePutOff();
             } else {
                 answeredAlone(lookup, answer);
             }

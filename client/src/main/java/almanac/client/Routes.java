@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -31,6 +32,9 @@ final class Routes implements AutoCloseable {
     /** With this many tables in doubt, one fetch of all changes is cheaper than one for each. */
     private static final int MANY_DOUBTS = 32;
 
+    /** So many lookups that wait at their nodes cost those far more than a fetch of all changes does. */
+    private static final int MANY_WAITS = 500;
+
     private static final int MAX_DOUBTS = 100_000;
     private static final long FIRST_FETCH_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int SHARED_ROUTES = 256;
@@ -47,6 +51,9 @@ final class Routes implements AutoCloseable {
     private final AtomicBoolean addressesInDoubt = new AtomicBoolean();
     private final AtomicReference<@Nullable Problem> refusal = new AtomicReference<>();
     private final Set<TableName> doubts = ConcurrentHashMap.newKeySet();
+
+    private final AtomicLong waitsSinceRefresh = new AtomicLong();
+    private final AtomicLong moves = new AtomicLong();
 
     private final Thread thread;
     /** Only tables that the cluster has listed or answered for, so those that don't exist take no memory. */
@@ -153,6 +160,16 @@ final class Routes implements AutoCloseable {
         }
     }
 
+    /** A node has put a lookup off. One that has lost the table's copy gives no other sign of that, and forwards far fewer than it could answer. */
+    void noteWait() {
+        waitsSinceRefresh.incrementAndGet();
+    }
+
+    /** Rises whenever a table's route is replaced. */
+    long moves() {
+        return moves.get();
+    }
+
     /** Notes that the table exists, so that its copies are looked for unless they have been. */
     void noteFound(TableName table) {
         if (!routes.containsKey(table)) {
@@ -178,7 +195,7 @@ final class Routes implements AutoCloseable {
                 learnNodes(nodes);
             }
             long gap = doubts.size() >= MANY_DOUBTS ? EARLY_REFRESH_NANOS : REFRESH_NANOS;
-            if (age > (nodes.isEmpty() ? FIRST_FETCH_GAP_NANOS : gap)) {
+            if (age > (nodes.isEmpty() ? FIRST_FETCH_GAP_NANOS : gap) || waitsSinceRefresh.get() >= MANY_WAITS) {
                 refresh();
             } else if (doubts.size() < MANY_DOUBTS) {
                 List.copyOf(doubts).forEach(this::fetch);
@@ -197,6 +214,7 @@ final class Routes implements AutoCloseable {
 
     private void refresh() {
         refreshedAtNanos = System.nanoTime();
+        waitsSinceRefresh.set(0);
         List<TableName> asked = List.copyOf(doubts);
         Placement placement = almanac.placementSince(revision);
         hasPlacement = true;
@@ -283,6 +301,9 @@ final class Routes implements AutoCloseable {
             }
             routes.put(table, route);
             forgetPreferred(table);
+            if (old != null) {
+                moves.incrementAndGet();
+            }
         }
     }
 

@@ -93,6 +93,28 @@ class SlowTableTest extends FakeCluster {
         assertThat(slow).isNotDone();
     }
 
+    /** The regular fetches of the placement would not come often enough for so many moves. */
+    @Test
+    void busyTableIsFollowedFromANodeThatHasLostItsCopyWithTheLookupsThatQueueThere() {
+        placement.put(COLD.toString(), List.of("a"));
+        lookups = almanac.openLookups(HEDGING);
+        for (int move = 0; move < 6; move++) {
+            FakeCopy former = copies.get(move % 3);
+            FakeCopy next = copies.get((move + 1) % 3);
+            await(() -> answeringCopy(COLD).id.equals(former.id));
+            CompletableFuture<Void> forwarding = new CompletableFuture<>();
+            former.waitsByTable.put(COLD.toString(), forwarding);
+            placement.put(COLD.toString(), List.of(next.id));
+
+            List<Rows> moreThanItsRoom =
+                    lookups.getAll(Collections.nCopies(700, new Query(COLD, Collections.nCopies(8, "k"))));
+
+            assertThat(moreThanItsRoom).allMatch(rows -> next.id.equals(rows.value(0, "node")));
+            former.waitsByTable.clear();
+            forwarding.complete(null);
+        }
+    }
+
     @Test
     void lookupThatWasPutOffGoesToAnotherCopyIfItsNodeFallsSilent() {
         lookups = almanac.openLookups(HEDGING);
