@@ -1,5 +1,6 @@
 package almanac.server.resp;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.core.ErrorCode;
@@ -10,12 +11,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a connection's replies from going back in a table's history. Its reads run side by side, and one that has found
  * something older than an earlier one did is run again, after that one. It belongs to the connection's event loop.
  */
 final class OpenReads {
+    private static final int REPEATED_AT_ONCE = 256;
+
     /**
      * What a table's reads so far have found.
      *
@@ -38,8 +42,52 @@ final class OpenReads {
         }
     }
 
-    /** Each completes once the table's reads so far have all ended. */
-    private final Map<TableName, CompletableFuture<Found>> newest = new HashMap<>(0);
+    /** Until the reads before it have ended, only the one of those whose turn it is may repeat it. */
+    private static final class Read {
+        final AwaitedTable part;
+        final Supplier<CompletableFuture<?>> again;
+        volatile CompletableFuture<?> attempt;
+        volatile @Nullable Read next;
+
+        Read(AwaitedTable part, CompletableFuture<?> first, Supplier<CompletableFuture<?>> again) {
+            this.part = part;
+            this.attempt = first;
+            this.again = again;
+        }
+
+        CompletableFuture<Found> endAfter(Found before) {
+            return attempt.thenCompose(_ -> {
+                if (before.mayBeAfter(part)) {
+                    attempt = again.get();
+                    repeatNextBelow(before.version);
+                }
+                return attempt.thenApply(_ -> before.and(part));
+            });
+        }
+
+        /**
+         * A repeated read finds the present version, which leaves all those behind it too old. If each waited for its turn, a table with
+         * steady edits would get one read through for each round trip. These are still judged when their turn comes.
+         */
+        private void repeatNextBelow(long version) {
+            Read read = next;
+            for (int count = 1; read != null && count < REPEATED_AT_ONCE; count++, read = read.next) {
+                if (read.attempt.isDone() && read.part.answer != null && read.part.answer.version() < version) {
+                    read.attempt = read.again.get();
+                }
+            }
+        }
+    }
+
+    /**
+     * @param ended completes once the table's reads so far have all ended
+     * @param last null for a run
+     */
+    private record Line(CompletableFuture<Found> ended, @Nullable Read last) {
+        static final Line EMPTY = new Line(completedFuture(Found.NOTHING), null);
+    }
+
+    private final Map<TableName, Line> newest = new HashMap<>(0);
 
     boolean isEmpty() {
         return newest.isEmpty();
@@ -52,20 +100,20 @@ final class OpenReads {
     /** Only while none of the connection's later reads has looked for its rows. */
     void forgetEnded() {
         if (!newest.isEmpty()) {
-            newest.values().removeIf(CompletableFuture::isDone);
+            newest.values().removeIf(line -> line.ended.isDone());
         }
     }
 
     /** Completes once the part has its last word. {@code first} and {@code again} settle it, and never fail. */
     CompletableFuture<?> add(
             TableName table, AwaitedTable part, CompletableFuture<?> first, Supplier<CompletableFuture<?>> again) {
-        CompletableFuture<Found> ended = newest.getOrDefault(table, completedFuture(Found.NOTHING))
-                .thenCombine(first, (before, _) -> before)
-                .thenCompose(before -> {
-                    CompletableFuture<?> last = before.mayBeAfter(part) ? again.get() : first;
-                    return last.thenApply(_ -> before.and(part));
-                });
-        newest.put(table, ended);
+        Line line = newest.getOrDefault(table, Line.EMPTY);
+        Read read = new Read(part, first, again);
+        if (line.last != null) {
+            line.last.next = read;
+        }
+        CompletableFuture<Found> ended = line.ended.thenCompose(read::endAfter);
+        newest.put(table, new Line(ended, read));
         return ended;
     }
 
@@ -75,7 +123,7 @@ final class OpenReads {
      */
     CompletableFuture<Boolean> addRun(
             TableName table, AwaitedTable part, CompletableFuture<?> first, Consumer<OpenReads> apart, Executor loop) {
-        CompletableFuture<Found> earlier = newest.getOrDefault(table, completedFuture(Found.NOTHING));
+        CompletableFuture<Found> earlier = newest.getOrDefault(table, Line.EMPTY).ended;
         CompletableFuture<Boolean> stands = first.thenCompose(_ ->
                 part.answer == null ? completedFuture(false) : earlier.thenApply(before -> !before.mayBeAfter(part)));
         CompletableFuture<Found> ended = stands.thenCompose(isSo -> isSo
@@ -83,12 +131,12 @@ final class OpenReads {
                 : stands.thenComposeAsync(
                         _ -> {
                             OpenReads each = new OpenReads();
-                            each.newest.put(table, earlier);
+                            each.newest.put(table, new Line(earlier, null));
                             apart.accept(each);
-                            return each.newest.get(table);
+                            return requireNonNull(each.newest.get(table)).ended;
                         },
                         loop));
-        newest.put(table, ended);
+        newest.put(table, new Line(ended, null));
         return ended.thenCompose(_ -> stands);
     }
 

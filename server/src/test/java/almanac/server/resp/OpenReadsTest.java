@@ -12,8 +12,12 @@ import almanac.format.cells.KeyKind;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.cells.Schema;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OpenReadsTest {
@@ -74,6 +78,81 @@ class OpenReadsTest {
         slowly.complete(null);
         assertThat(apart.answer).extracting(Answer::version).isEqualTo(11L);
         assertThat(run).isCompletedWithValue(false);
+    }
+
+    @Test
+    void readsBehindARepeatedOneDontEachTakeARoundTripOfTheirOwn() {
+        List<AwaitedTable> parts = Stream.generate(OpenReadsTest::part).limit(1000).toList();
+        List<Runnable> onTheirWay = new ArrayList<>();
+        long[] present = {10};
+        CompletableFuture<Void> slowly = new CompletableFuture<>();
+        var _ = settle(parts.getFirst(), 10);
+        CompletableFuture<?> all = open.add(TABLE, parts.getFirst(), slowly, () -> slowly);
+        for (AwaitedTable part : parts.subList(1, parts.size())) {
+            all = open.add(TABLE, part, settle(part, 9), () -> {
+                CompletableFuture<Void> reply = new CompletableFuture<>();
+                onTheirWay.add(() -> {
+                    var _ = settle(part, present[0]);
+                    reply.complete(null);
+                });
+                return reply;
+            });
+        }
+
+        slowly.complete(null);
+        int roundTrips = 0;
+        for (; !onTheirWay.isEmpty(); roundTrips++) {
+            present[0]++;
+            List<Runnable> arriving = List.copyOf(onTheirWay);
+            onTheirWay.clear();
+            arriving.forEach(Runnable::run);
+        }
+
+        assertThat(all).isCompleted();
+        assertThat(versionsOf(parts)).isSorted();
+        assertThat(roundTrips).isLessThan(10);
+    }
+
+    @Test
+    void noReplyGoesBackInWhateverOrderReadsAndTheirRepeatsEnd() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            OpenReads reads = new OpenReads();
+            List<Runnable> onTheirWay = new ArrayList<>();
+            List<AwaitedTable> parts = new ArrayList<>();
+            List<Long> replied = new ArrayList<>();
+            long[] floor = {1};
+            while (parts.size() < 60 || !onTheirWay.isEmpty()) {
+                if (parts.size() < 60 && (onTheirWay.isEmpty() || random.nextBoolean())) {
+                    AwaitedTable part = part();
+                    // A node asks for no version below those that it has given.
+                    Supplier<CompletableFuture<?>> ask = () -> {
+                        long version = floor[0] + random.nextInt(3);
+                        CompletableFuture<Void> reply = new CompletableFuture<>();
+                        onTheirWay.add(() -> {
+                            floor[0] = Math.max(floor[0], version);
+                            var _ = settle(part, version);
+                            reply.complete(null);
+                        });
+                        return reply;
+                    };
+                    parts.add(part);
+                    int place = parts.size() - 1;
+                    replied.add(ABSENT);
+                    var _ = reads.add(TABLE, part, ask.get(), ask)
+                            .thenRun(() -> replied.set(place, versionsOf(List.of(part)).getFirst()));
+                } else {
+                    onTheirWay.remove(random.nextInt(onTheirWay.size())).run();
+                }
+            }
+            assertThat(replied).as("seed %d", seed).isSorted().isEqualTo(versionsOf(parts));
+        }
+    }
+
+    private static List<Long> versionsOf(List<AwaitedTable> parts) {
+        return parts.stream()
+                .map(part -> part.answer == null ? ABSENT : part.answer.version())
+                .toList();
     }
 
     /** Whether a run stands that finds the first version. By itself, its read finds the second. */
