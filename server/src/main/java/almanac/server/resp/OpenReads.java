@@ -83,7 +83,8 @@ final class OpenReads {
      * @param ended completes once the table's reads so far have all ended
      * @param last null for a run
      */
-    private record Line(CompletableFuture<Found> ended, @Nullable Read last) {
+    private record Line(
+            CompletableFuture<Found> ended, @Nullable Read last) {
         static final Line EMPTY = new Line(completedFuture(Found.NOTHING), null);
     }
 

@@ -82,7 +82,8 @@ class OpenReadsTest {
 
     @Test
     void readsBehindARepeatedOneDontEachTakeARoundTripOfTheirOwn() {
-        List<AwaitedTable> parts = Stream.generate(OpenReadsTest::part).limit(1000).toList();
+        List<AwaitedTable> parts =
+                Stream.generate(OpenReadsTest::part).limit(1000).toList();
         List<Runnable> onTheirWay = new ArrayList<>();
         long[] present = {10};
         CompletableFuture<Void> slowly = new CompletableFuture<>();
@@ -140,7 +141,8 @@ class OpenReadsTest {
                     int place = parts.size() - 1;
                     replied.add(ABSENT);
                     var _ = reads.add(TABLE, part, ask.get(), ask)
-                            .thenRun(() -> replied.set(place, versionsOf(List.of(part)).getFirst()));
+                            .thenRun(() ->
+                                    replied.set(place, versionsOf(List.of(part)).getFirst()));
                 } else {
                     onTheirWay.remove(random.nextInt(onTheirWay.size())).run();
                 }
