@@ -202,7 +202,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - Independent testing for 0.4.0: [upgrades](testing-of-0.4.0-upgrades.md), [merges and agreements](testing-of-0.4.0-rules.md), [files and sources](testing-of-0.4.0-inputs.md), [tokens and forced starts](testing-of-0.4.0-rights.md), [backups and erasure](testing-of-0.4.0-vault.md), [the changed tests](changed-tests-0.4.0.md), [the fault runs](testing-of-0.4.0-faults.md), [lookups and usage](testing-of-0.4.0-lookups.md), and [edits, deadlines and uploads](testing-of-0.4.0-edits.md)
 - The same for 0.4.0-preview: [columns and reviews](testing-of-0.4.0-columns.md), [local tables](testing-of-0.4.0-local.md), [zones](testing-of-0.4.0-zones.md) and [upgrades](testing-of-0.4.0-upgrades.md)
 - For 0.4.0: [the promises, checked from outside](promises-of-0.4.0.md), [upgrades and a new user's steps](release-of-0.4.0.md), [fresh seeds of the columns' story](seeds-of-columns.md), and [a review of the last changes](review-of-0.4.0.md)
-- [The last fault runs before 0.4.0](last-checks-of-0.4.0.md)
+- [The last fault runs before 0.4.0](last-checks-of-0.4.0.md), and [the parts of `bin/check-all` afterwards](parts-of-check-all.md)
 - [How the models judge standing merges](standing-merges-models.md)
 - [Runs that had called answers wrong, repeated](suspected-wrong-answers.md)
 - [The black-box checker](checker.md)
