@@ -28,11 +28,14 @@ Nothing noticed a scheduler that was wedged. The three checks of which scheduler
 The first plan was to halt when an empty task had waited for a minute of the clock. That would have taken a paused process, a long queue and a starved machine for wedged.
 The watchdog counts its own looks instead, starts again whenever any task gets a turn, and counts only processor time against a task that is running.
 
+A tester, also a model, found that pointer nodes still didn't exit: Ratis sets a handler of its own when it is first told not to exit. `NodeMain` now tells it so before setting the handler.
+Ratis's own threads are only logged, since they die of an ordinary disk error, which the member mends by starting Ratis again.
+
 Threads with loops of their own, such as `Feed`, don't go through `Rounds`: the handler covers them. A task that waits for good without holding its scheduler's turn is not noticed.
 
 ## Test
 
-`DiskDelayTest`, `WatchdogTest`, `CommitterThreadsTest.largeWriteThatMeetsABugAsItStartsFailsAndLeavesItsRetryFree`, `UncaughtErrorsTest`, `TaskSchedulerTest.taskThatReachesForAnotherSchedulersStateIsRefused`, and `LayersTest.nodesAndTheSyncRepeatWorkOnlyThroughRounds`, which forbids the other ways to schedule.
+`DiskDelayTest`, `WatchdogTest`, `CommitterThreadsTest.largeWriteThatMeetsABugAsItStartsFailsAndLeavesItsRetryFree`, `UncaughtErrorsTest`, `PointerThreadsTest` with a real pointer node, `TaskSchedulerTest.taskThatReachesForAnotherSchedulersStateIsRefused`, and `LayersTest.nodesAndTheSyncRepeatWorkOnlyThroughRounds`, which forbids the other ways to schedule.
 
 ## Cost
 

@@ -10,6 +10,7 @@ import almanac.server.config.Unfinished;
 import almanac.server.disk.BulkCores;
 import almanac.server.net.Addresses;
 import almanac.server.net.UnsafeNetworkException;
+import almanac.server.pointer.RatisErrors;
 import java.io.Closeable;
 import java.io.InputStream;
 import java.io.PrintStream;
@@ -74,9 +75,12 @@ public final class NodeMain {
 
     /** The node would look well without that thread's work. A stop goes on, since it ends threads in any order. */
     static void haltOnUncaughtErrors() {
+        RatisErrors.disableExit();
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
             if (isStopping) {
                 LOG.warn("The thread {} failed during the stop", thread.getName(), failure);
+            } else if (RatisErrors.isOwnThread(thread)) {
+                LOG.error("Ratis's thread {} has failed", thread.getName(), failure);
             } else {
                 halt("the thread " + thread.getName() + " has failed", failure);
             }

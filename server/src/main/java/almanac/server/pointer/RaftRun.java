@@ -36,7 +36,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
@@ -93,8 +92,7 @@ final class RaftRun implements AutoCloseable {
                 new RaftGate(cluster.secretFile()::accepted, image.position().groupId(), node.id());
         // Ratis wants a newcomer to start with no peers. It then votes only once the leader has taken it in.
         this.votersAtStart = Voters.idsOf(admission.voters());
-        // Otherwise a port that is in use ends the whole process.
-        ExitUtils.disableSystemExit();
+        RatisErrors.disableExit();
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(node.id()))
                 .setGroup(RaftGroup.valueOf(
