@@ -121,6 +121,22 @@ class OldFilesTest extends ApiContract {
     }
 
     @Test
+    @KnownBug("try-merges-7")
+    void openReplaceKeepsTheClashOfALaterMergeWithALaterEdit() {
+        String upload = table + "/uploads/"
+                + http.post(table + "/uploads", "").ok().required("upload").asString();
+        correct("9.99");
+        assertHas(http.post(table + "/merge", "sku,price\njug,12.50\n").ok(), "{'clashes':1}");
+        http.put(upload + "/parts/1", nightly("12.50")).ok();
+        http.post(upload + "/commit", "{'parts':1}").ok();
+
+        assertThat(http.post(table + "/merge?on_clash=refuse", "sku,price\njug,12.50\n")
+                        .status())
+                .as("the status of a merge that still clashes")
+                .isEqualTo(409);
+    }
+
+    @Test
     void sourceThatTakesACorrectionOverStillSettlesItAfterAnExport() {
         correct("9.99");
         var _ = export();

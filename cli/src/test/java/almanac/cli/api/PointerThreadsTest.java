@@ -9,6 +9,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.node.NodeMain;
 import almanac.server.pointer.PointerService;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -52,7 +53,13 @@ class PointerThreadsTest {
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx512m",
                         "-cp",
-                        System.getProperty("java.class.path"),
+                        System.getProperty("java.class.path")
+                                + File.pathSeparator
+                                + Path.of(Failing.class
+                                        .getProtectionDomain()
+                                        .getCodeSource()
+                                        .getLocation()
+                                        .toURI()),
                         Failing.class.getName(),
                         config.folder().resolve(ClusterConfig.FILE).toString(),
                         node.id())
