@@ -221,4 +221,5 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The figures of 0.3.0 and its previews](runs-of-0.3.0.md)
 - [The main job on the way to 0.4.0](runs-of-0.4.0.md)
 - [The first fixes after 0.4.0: their testing, costs and leads](first-fixes-after-0.4.0.md) and [the second](second-fixes-after-0.4.0.md)
+- [The main job after the later fixes, and with 1,000 followers](main-job-after-the-fixes.md)
 - [A short manual, and a generated reference](manual.md), and [where that of 0.4.0 contradicted itself](contradictions-of-0.4.0.md)
