@@ -26,7 +26,7 @@ These were read from the code.
 
 A model fixed them.
 
-- `Stalls` remembers the tables whose lookups have waited a whole deadline in vain. Their later lookups get one round of the copies and 40 ms, while one lookup in the background waits in their place. Events may name ever new tenants, so once two tenants have stalled, the rule holds for all tables. A single tenant's trouble changes nothing for the others.
+- `Stalls` remembers the tables whose lookups have waited a whole deadline in vain. Their later lookups get one round of the copies and 40 ms, while one lookup in the background waits in their place. Events may name ever new tenants, so once two tenants' unknown tables have stalled, the rule holds for all unknown ones. It first held for all tables, which [failed lookups in healthy ones](stalls-fail-healthy-tables.md). A single tenant's trouble changes nothing for the others.
 - Over HTTP, a refusal for a quota or for a version counts as an answer, since it shows that a copy is there. A trial asks up to eight tables. When one table is unavailable, the last that answered is asked in the place of a ping. A client that has never had a link gives HTTP one try before it declares an outage.
 - In an outage the client dials nodes of all zones of its side.
 
@@ -38,5 +38,5 @@ Counting every reply over HTTP as an answer was weighed. Nodes that only pass lo
 
 ## Cost
 
-The first two tenants that stall still wait 2 s each. While tables of two tenants are unanswerable, another table's lookup that every copy turns down is not retried.
+The first two tenants that stall still wait 2 s each.
 The first lookup of a client that has a placement but has never had a link may take 0.1 s to fail, or 0.5 s if HTTP has frozen since.

@@ -37,4 +37,4 @@ The script of test3-clients-9 demands exactly one injected error, and strace inj
 ## Cost
 
 Each save makes one `stat` for each table. The names of tables and tenants stay in the folder after a revocation.
-A process that starts with a new token during an outage has no tables, as before. One that takes a folder over saves its own tables, and not those that the other fetched after it had started.
+A process that starts with a new token during an outage has no tables, as before. One that takes a folder over saves its own tables, and not those that the other fetched after it had started. It first [wrote erased rows back](takeover-writes-purged-rows-back.md), and [a further start lost the names](restart-wipes-the-folders-names.md).

@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -50,11 +51,22 @@ final class FolderFiles {
 
     record SavedTenant(String name, LocalTenant.Listing listing, long asOfMillis) {}
 
-    record Index(String identity, long tokenExpiresAtMillis, List<SavedTable> tables, List<SavedTenant> tenants) {}
+    record Index(String identity, long tokenExpiresAtMillis, List<SavedTable> tables, List<SavedTenant> tenants) {
+        /** It has expired for any client. */
+        static final Index NONE = new Index("", 0, List.of(), List.of());
+    }
 
     /** The tables, and the tenants' lists, that are worth fetching again. A client with any token can read these. */
     record Names(List<TableName> tables, List<String> tenants) {
         static final Names NONE = new Names(List.of(), List.of());
+
+        Names and(Names more) {
+            return new Names(union(tables, more.tables), union(tenants, more.tenants));
+        }
+
+        private static <T> List<T> union(List<T> some, List<T> more) {
+            return Stream.concat(some.stream(), more.stream()).distinct().toList();
+        }
     }
 
     /** The segments in which a version differs from an earlier one. */
@@ -172,6 +184,12 @@ final class FolderFiles {
                 }
             }
         });
+    }
+
+    /** The version with which a table's file begins. Null if it is missing or damaged. */
+    @Nullable
+    Long readFirstVersion(TableName name, String identity) throws IOException {
+        return read(fileOf(name), in -> readBlock(in, sealOf(name, identity)).number());
     }
 
     /**

@@ -52,6 +52,7 @@ final class FolderReader {
     private List<FolderFiles.SavedTable> readIndex() throws IOException {
         FolderFiles.Index index = files.readIndex();
         FolderFiles.Names names = files.readNames();
+        owner.folder.keepNames(names);
         long toWall = LocalClock.toWall();
         if (index == null || index.tokenExpiresAtMillis() - toWall <= LocalClock.now()) {
             owner.fetchAgain(names);

@@ -72,7 +72,7 @@ final class Lane {
         this.http = new HttpCarrier(this, loop, transport, options);
         this.pauses = new Pauses(loop, this::dispatch);
         this.outage = new OutageWatch(this, loop);
-        this.stalls = new Stalls(loop, this::probe);
+        this.stalls = new Stalls(loop, this::probe, this::isUnknown);
         this.arrivals = new Arrivals(options.maxPendingKeys());
         this.takeArrivals = () -> arrivals.takeAll(this::begin);
         this.full = Problem.of(
@@ -147,12 +147,16 @@ final class Lane {
 
     private boolean meetsStall(SubBatch whole) {
         for (int place = 0; !stalls.isEmpty() && place < whole.size; place++) {
-            int index = whole.index[place];
-            if (stalls.getsOneMoment(whole.batch.queries[index], whole.batch.tables[index])) {
+            if (stalls.cutsShort(whole.batch.queries[whole.index[place]])) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean isUnknown(TableName table) {
+        KnownTable known = seen.find(table);
+        return (known == null || known.seen() == 0) && routes.of(table).holders.isEmpty();
     }
 
     private CompletableFuture<Rows> probe(Query query) {
@@ -170,7 +174,7 @@ final class Lane {
             http.tryOut(lookup.query);
             fail(lookup, OUTAGE);
         } else {
-            if (stalls.getsOneMoment(lookup.query, lookup.table)) {
+            if (stalls.cutsShort(lookup.query)) {
                 loop.schedule(
                         () -> fail(lookup, Stalls.STALLED),
                         MOMENT_NANOS + longestRoundTripNanos(),
@@ -232,7 +236,7 @@ final class Lane {
         boolean reachesNodes = openLinks > 0 || lookup.hasAskedAny();
         if (trouble.overQuota != null) {
             fail(lookup, trouble.overQuota);
-        } else if (reachesNodes && stalls.getsOneRound(lookup.query) && Stalls.isOfOutage(trouble.lastProblem)) {
+        } else if (reachesNodes && stalls.cutsShort(lookup.query) && Stalls.isOfOutage(trouble.lastProblem)) {
             fail(lookup, Stalls.STALLED);
         } else if (trouble.lastProblem != null
                 && reachesNodes
@@ -584,7 +588,10 @@ final class Lane {
     /** How long a node that is well may take, beyond the time for a near one. */
     long slowestAnswerNanos() {
         boolean isHttpUntried = !hasHadLink && !http.hasFailed() && routes.hasPlacement();
-        return openLinks == 0 && (http.hasAnswered() || isHttpUntried) ? options.lateNanos() : longestRoundTripNanos();
+        boolean isOverHttp = openLinks == 0 && (http.hasAnswered() || isHttpUntried);
+        return isOverHttp || links.all().stream().anyMatch(Link::owesLargeLookup)
+                ? options.lateNanos()
+                : longestRoundTripNanos();
     }
 
     private long longestRoundTripNanos() {

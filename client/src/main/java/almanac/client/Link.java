@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,6 +212,14 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
         }
         window.sent(lookup.keys);
         commands.add(lookup);
+    }
+
+    /** While its node works on one, it may send nothing, not even the answer to a ping. */
+    boolean owesLargeLookup() {
+        Stream<PendingLookup> inOrder = commands.owed.stream()
+                .filter(sent -> sent.kind == Kind.LOOKUP)
+                .map(sent -> sent.lookups(this).get(0));
+        return Stream.concat(inOrder, putOff.all().stream()).anyMatch(lookup -> !lookup.settled && lookup.isLarge());
     }
 
     /** Draws an answer from a node that owes none, to learn whether it is there. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalFolder {
     private static final long SAVE_MILLIS = 2000;
+
+    /** In place of a version, for a file that the folder's last user wrote and that is to stay. */
+    private static final long OF_ANOTHER = 0;
 
     /** @param changed since the image that was handed over last, or null if all has */
     private record Saving(
@@ -49,12 +53,16 @@ final class LocalFolder {
     /** Null unless a part of the folder has yet to be read. Nothing is saved meanwhile, since the new index would lack that part. */
     private @Nullable FolderReader reader;
 
-    private FolderFiles.@Nullable Names keptNames;
+    /** They stay in the index until a node has taken the token. */
+    private FolderFiles.Names keptNames = FolderFiles.Names.NONE;
 
     // The rest belongs to the folder's thread.
     private @Nullable Lock lock;
 
-    /** The version that each table's file ends with. One that isn't here is written whole. */
+    /** Null if the folder has been this client's since its start. */
+    private @Nullable FolderTakeover takeover;
+
+    /** The version that each table's file ends with. One that isn't here, or has {@link #OF_ANOTHER}, is written whole. */
     private final Map<TableName, Long> versions = new HashMap<>();
 
     /** Those whose files have yet to be deleted for good. */
@@ -105,22 +113,24 @@ final class LocalFolder {
         keptNames = names();
     }
 
+    void keepNames(FolderFiles.Names ofFolder) {
+        keptNames = ofFolder;
+    }
+
     void letNamesGo() {
-        keptNames = null;
+        keptNames = FolderFiles.Names.NONE;
     }
 
     private FolderFiles.Names names() {
-        return keptNames != null
-                ? keptNames
-                : new FolderFiles.Names(
-                        owner.byName.values().stream()
-                                .filter(table -> table.image != null || (table.isKnownToExist && table.isWanted))
-                                .map(table -> table.table)
-                                .toList(),
-                        owner.tenants.values().stream()
-                                .filter(tenant -> tenant.listing != null)
-                                .map(tenant -> tenant.tenant)
-                                .toList());
+        return keptNames.and(new FolderFiles.Names(
+                owner.byName.values().stream()
+                        .filter(table -> table.image != null || (table.isKnownToExist && table.isWanted))
+                        .map(table -> table.table)
+                        .toList(),
+                owner.tenants.values().stream()
+                        .filter(tenant -> tenant.listing != null)
+                        .map(tenant -> tenant.tenant)
+                        .toList()));
     }
 
     void start() {
@@ -227,10 +237,16 @@ final class LocalFolder {
 
     /** Lets go of each image once it is written. */
     private void write(FolderFiles.Index index, FolderFiles.Names names, Queue<Saving> tables) throws IOException {
+        boolean wasOwn = lock != null;
         takeLock();
         Lock held = lock;
         if (held == null) {
             return;
+        }
+        if (!wasOwn) {
+            FolderTakeover begun = new FolderTakeover();
+            takeover = begun;
+            attempt(() -> begun.read(held.files()));
         }
         attempt(this::deleteErased);
         IOException failure = null;
@@ -239,10 +255,9 @@ final class LocalFolder {
                 attempt(this::deleteErased);
             }
             try {
-                if (write(held.files(), index.identity(), saving)) {
-                    index.tables()
-                            .add(new FolderFiles.SavedTable(
-                                    saving.table().table, saving.image().version, saving.asOfMillis()));
+                FolderFiles.SavedTable saved = save(held.files(), index.identity(), saving);
+                if (saved != null) {
+                    index.tables().add(saved);
                 }
             } catch (IOException e) {
                 failure = e;
@@ -251,10 +266,37 @@ final class LocalFolder {
         if (hasUnusedFiles) {
             attempt(this::deleteUnused);
         }
-        held.files().writeIndex(index, names);
+        held.files().writeIndex(withChosenTenants(index), names);
         if (failure != null) {
             throw failure;
         }
+    }
+
+    private FolderFiles.Index withChosenTenants(FolderFiles.Index index) {
+        FolderTakeover found = takeover;
+        if (found == null) {
+            return index;
+        }
+        List<FolderFiles.SavedTenant> tenants = index.tenants().stream()
+                .map(own -> found.choose(own, index.identity()))
+                .filter(Objects::nonNull)
+                .toList();
+        return new FolderFiles.Index(index.identity(), index.tokenExpiresAtMillis(), index.tables(), tenants);
+    }
+
+    /** Returns what the folder now has of that table, if anything. */
+    private FolderFiles.@Nullable SavedTable save(FolderFiles files, String identity, Saving saving)
+            throws IOException {
+        var own = new FolderFiles.SavedTable(saving.table().table, saving.image().version, saving.asOfMillis());
+        FolderFiles.SavedTable chosen = takeover == null ? own : takeover.choose(own, identity);
+        if (chosen == null) {
+            return null;
+        }
+        if (chosen.version() > own.version()) {
+            versions.put(own.name(), OF_ANOTHER);
+            return chosen;
+        }
+        return write(files, identity, saving) ? chosen : null;
     }
 
     private boolean write(FolderFiles files, String identity, Saving saving) throws IOException {
@@ -328,7 +370,7 @@ final class LocalFolder {
         lock = null;
     }
 
-    /** Of its own files. The folder may have others. */
+    /** Of its own files. The folder may have others. Of an index that is of no use, only the names stay. */
     private void deleteUnused() throws IOException {
         if (lock == null) {
             return;
@@ -338,12 +380,15 @@ final class LocalFolder {
             for (Path file : all.toList()) {
                 String name = file.getFileName().toString();
                 boolean isOwn = name.endsWith(FolderFiles.TABLE) || name.endsWith(FolderFiles.TEMPORARY);
-                if ((isOwn && !used.contains(file)) || (name.equals(FolderFiles.INDEX) && owner.identity == null)) {
+                if (isOwn && !used.contains(file)) {
                     Files.delete(file);
                 }
             }
         }
         lock.files().syncNames();
+        if (owner.identity == null && Files.exists(lock.folder().resolve(FolderFiles.INDEX))) {
+            lock.files().writeIndex(FolderFiles.Index.NONE, lock.files().readNames());
+        }
         hasUnusedFiles = false;
     }
 

@@ -75,7 +75,7 @@ public record LookupOptions(
 
     /**
      * Keeps whole tables in the process, in at most so many bytes, so that their lookups need no network and outlast an outage. It takes
-     * those with the most lookups for their size. While no node answers, other lookups then fail within 50 ms.
+     * those with the most lookups for their size. While no node answers, other lookups then fail within 50 ms, unless a frozen node owes a large one.
      */
     public LookupOptions withLocalBytes(long value) {
         return new LookupOptions(deadline, patience, maxPendingKeys, threads, zone, value, localFolder, localLease);

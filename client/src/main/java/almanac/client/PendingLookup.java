@@ -141,6 +141,10 @@ final class PendingLookup {
                                 && isPlain(query.table().table())));
     }
 
+    boolean isLarge() {
+        return keys > MOST_KEYS_IN_BATCH;
+    }
+
     private static boolean isPlain(String name) {
         return name.length() <= LONGEST_NAME_IN_BATCH && ExactText.isWhole(name);
     }

@@ -4,15 +4,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers an outage that is only partial: nodes speak, but a table's lookup has waited for its whole deadline in vain. Later lookups of
- * that table are still tried, but don't wait. Once tables of two tenants have stalled, the fault is the cluster's, and that holds for all
- * tables. One lookup at a time waits in their place, to find out when it is over. Only its lane's thread touches it.
+ * that table are still tried, but don't wait. Once two tenants' <em>unknown</em> tables have stalled, which the client has neither read nor
+ * found in the placement, the nodes can't tell which tables exist, and that holds for all unknown ones. One lookup at a time waits in their place, to find out when it is over. Only its lane's thread touches it.
  */
 final class Stalls {
     static final Problem STALLED = Problem.of(
@@ -24,6 +27,7 @@ final class Stalls {
 
     private final Loop loop;
     private final Function<Query, CompletableFuture<Rows>> send;
+    private final Predicate<TableName> isUnknown;
 
     /** When each was last asked for. They are probed in this order. */
     private final Map<TableName, Long> tables = new LinkedHashMap<>();
@@ -31,9 +35,10 @@ final class Stalls {
     private boolean isWide;
     private @Nullable Query probe;
 
-    Stalls(Loop loop, Function<Query, CompletableFuture<Rows>> send) {
+    Stalls(Loop loop, Function<Query, CompletableFuture<Rows>> send, Predicate<TableName> isUnknown) {
         this.loop = loop;
         this.send = send;
+        this.isUnknown = isUnknown;
     }
 
     boolean isEmpty() {
@@ -48,10 +53,10 @@ final class Stalls {
 
     void waitedInVain(Query query) {
         TableName table = query.table();
-        boolean widens = !isWide && !isEmpty() && !first().tenant().equals(table.tenant());
+        boolean widens = !isWide && isUnknown.test(table) && !tenantsOfUnknown().contains(table.tenant());
         if (!isProbe(query) && (tables.size() < MOST_TABLES || widens)) {
             tables.put(table, System.nanoTime());
-            isWide |= widens;
+            noteWidth();
             if (probe == null) {
                 probeNext(0);
             }
@@ -61,19 +66,24 @@ final class Stalls {
     /** A node has given rows, or a refusal that stands. */
     void answered(TableName table) {
         if (!isEmpty() && tables.remove(table) != null) {
-            isWide = tables.keySet().stream().map(TableName::tenant).distinct().count() > 1;
+            noteWidth();
         }
     }
 
-    /** Whether it ends once each copy has turned it down. */
-    boolean getsOneRound(Query query) {
-        return !isEmpty() && !isProbe(query) && (isWide || tables.containsKey(query.table()));
+    private void noteWidth() {
+        isWide = tenantsOfUnknown().size() > 1;
     }
 
-    /** Whether it also ends after a moment, since nodes may be holding such lookups until the pointer service answers. */
-    boolean getsOneMoment(Query query, @Nullable KnownTable known) {
-        return getsOneRound(query)
-                && (tables.replace(query.table(), System.nanoTime()) != null || known == null || known.seen() == 0);
+    private Set<String> tenantsOfUnknown() {
+        return tables.keySet().stream().filter(isUnknown).map(TableName::tenant).collect(Collectors.toSet());
+    }
+
+    /** Whether it ends once each copy has turned it down, or after a moment, since nodes may be holding it until the pointer service answers. */
+    boolean cutsShort(Query query) {
+        return !isEmpty()
+                && !isProbe(query)
+                && (tables.replace(query.table(), System.nanoTime()) != null
+                        || (isWide && isUnknown.test(query.table())));
     }
 
     @SuppressWarnings("ReferenceEquality") // A caller's query may be equal to it.

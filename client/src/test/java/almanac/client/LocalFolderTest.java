@@ -80,6 +80,70 @@ class LocalFolderTest extends FakeCluster {
                 .containsExactly(PRICES);
     }
 
+    /** The last user may have ended before its next index. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void clientThatTakesAFolderOverLeavesItsNewerTable(boolean isIndexed) throws IOException {
+        FolderFiles files = savedBeforeAnOutage();
+        takeOverAfter(() -> {
+            writeTable(files, 3);
+            writeIndex(files, isIndexed ? 3 : 1, FolderFiles.Names.NONE);
+        });
+
+        lookups = almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder));
+
+        assertThat(lookups.get(PRICES, "k").version()).isEqualTo(3);
+    }
+
+    @Test
+    void clientThatTakesAFolderOverBringsNoErasedTableBack() throws IOException {
+        Path file = savedBeforeAnOutage().fileOf(PRICES);
+
+        takeOverAfter(() -> Files.delete(file));
+
+        assertThat(file).doesNotExist();
+    }
+
+    @Test
+    void clientThatTakesAFolderOverReplacesItsOlderTable() throws IOException {
+        FolderFiles files = savedBeforeAnOutage();
+        writeTable(files, 3);
+        takeOverAfter(() -> writeTable(files, 2));
+
+        assertThat(files.readFirstVersion(PRICES, "c l")).isEqualTo(3);
+    }
+
+    private interface Step {
+        void make() throws IOException;
+    }
+
+    /** A client starts while another has the folder, which that then changes and leaves. */
+    private void takeOverAfter(Step change) throws IOException {
+        FolderLock other = new FolderLock(folder);
+        assertThat(other.tryTake()).isTrue();
+        try (Lookups second = almanac.openLookups(LookupOptions.LOCAL.withLocalFolder(folder))) {
+            assertThat(second.localStats().tables()).containsExactly(PRICES);
+            change.make();
+            other.release();
+        }
+    }
+
+    /** As after a revocation, or after a new token was put in place. */
+    @ParameterizedTest
+    @ValueSource(strings = {"secret", "another"})
+    void namesOutlastAStartInWhichNoNodeTakesTheToken(String token) throws IOException {
+        FolderFiles files = savedBeforeAnOutage();
+        Files.delete(files.fileOf(PRICES));
+        var names = new FolderFiles.Names(List.of(PRICES), List.of("acme"));
+        writeIndex(files, 1, names);
+
+        try (Almanac client = Almanac.connect(http.url().toString(), token)) {
+            client.openLookups(LookupOptions.LOCAL.withLocalFolder(folder));
+        }
+
+        assertThat(files.readNames()).isEqualTo(names);
+    }
+
     @Test
     void fileThatIsDeletedUnderARunningClientIsWrittenAgain() throws IOException {
         Path file = savedBeforeAnOutage().fileOf(PRICES);
@@ -127,12 +191,19 @@ class LocalFolderTest extends FakeCluster {
             copy.kill();
         }
         FolderFiles files = new FolderFiles(folder, "secret");
-        LocalShape shape = LocalShape.of(List.of("key", "node"), Match.EXACT, List.of(0));
-        files.writeTable(PRICES, "c l", ImageBuilder.ofWhole(shape, 0).build(1, shape), null, () -> true);
-        var saved = new FolderFiles.SavedTable(PRICES, 1, System.currentTimeMillis());
-        files.writeIndex(
-                new FolderFiles.Index("c l", LocalClock.FOREVER, List.of(saved), List.of()), FolderFiles.Names.NONE);
+        writeTable(files, 1);
+        writeIndex(files, 1, FolderFiles.Names.NONE);
         return files;
+    }
+
+    private static void writeTable(FolderFiles files, long version) throws IOException {
+        LocalShape shape = LocalShape.of(List.of("key", "node"), Match.EXACT, List.of(0));
+        files.writeTable(PRICES, "c l", ImageBuilder.ofWhole(shape, 0).build(version, shape), null, () -> true);
+    }
+
+    private static void writeIndex(FolderFiles files, long version, FolderFiles.Names names) throws IOException {
+        var saved = new FolderFiles.SavedTable(PRICES, version, System.currentTimeMillis());
+        files.writeIndex(new FolderFiles.Index("c l", LocalClock.FOREVER, List.of(saved), List.of()), names);
     }
 
     @Test

@@ -3,9 +3,11 @@ package almanac.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.client.FakeHttpNode.Answer;
+import almanac.reference.KnownBug;
 import almanac.reference.Soon;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -46,15 +48,87 @@ class PartialOutagesTest extends FakeCluster {
     /** As when the pointer service is frozen, and events name ever new tenants. */
     @Test
     void onceTwoTenantsHaveStalledNoUnknownTableIsWaitedFor() {
-        for (FakeCopy copy : copies) {
-            List.of("a/t", "b/t", "c/t").forEach(table -> copy.waitsByTable.put(table, new CompletableFuture<>()));
-        }
-        lookups = almanac.openLookups(LOCAL.withDeadline(Duration.ofMillis(300)));
-        awaitStall("a/t");
-        awaitStall("b/t");
+        stall("a/t", "b/t");
+        hold("c/t");
 
         assertThat(problemOf("c/t")).matches(problem -> problem.equals(Stalls.STALLED) || isOfSilence(problem));
         await(() -> problemOf("acme/prices") == null);
+    }
+
+    @Test
+    void stallsOfOtherTenantsCutNoLookupShortInATableOfThePlacement() {
+        stall("a/t", "b/t");
+        hold("acme/hosts");
+
+        assertThat(problemBesideSilence("acme/hosts")).isNotEqualTo(Stalls.STALLED);
+    }
+
+    @Test
+    void stallsOfOtherTenantsLeaveATableThatWasReadItsRetries() {
+        stall("a/t", "b/t");
+        await(() -> problemOf("acme/prices") == null);
+        copies.forEach(copy -> copy.errorsByTable.put("acme/prices", "UNAVAILABLE because"));
+
+        assertThat(problemBesideSilence("acme/prices")).isNotEqualTo(Stalls.STALLED);
+    }
+
+    @Test
+    void tablesWhoseCopiesAreLostCutNoLookupShortInANewTable() {
+        List.of("a/t", "b/t").forEach(table -> placement.put(table, List.of("a")));
+        stall("a/t", "b/t");
+        hold("acme/new");
+
+        assertThat(problemBesideSilence("acme/new")).isNotEqualTo(Stalls.STALLED);
+    }
+
+    /** To the client it looks like the third table of {@link #onceTwoTenantsHaveStalledNoUnknownTableIsWaitedFor}, until it is answered. */
+    @Test
+    @KnownBug("try-client-7")
+    void slowFirstLookupOfANewTableIsWaitedForThoughUnknownTablesHaveStalled() {
+        stall("a/t", "b/t");
+        for (int index = 0; index < 5; index++) {
+            hold("acme/new" + index);
+            assertThat(problemBesideSilence("acme/new" + index)).isNotEqualTo(Stalls.STALLED);
+        }
+    }
+
+    @Test
+    void silenceOfANodeThatWorksOnALargeLookupIsNoOutage() throws Exception {
+        lookups = almanac.openLookups(PATIENT.withLocalBytes(1 << 20));
+        await(() -> ask().failure().isEmpty());
+        copies.forEach(FakeCopy::freeze);
+
+        CompletableFuture<Rows> large = lookups.getAsync(new Query(PRICES, Collections.nCopies(1000, "k")));
+
+        assertThat(Soon.holds(Duration.ofMillis(500), large::isDone))
+                .as("it has failed")
+                .isFalse();
+        copies.forEach(FakeCopy::revive);
+        assertThat(large.join().size()).isEqualTo(1000);
+    }
+
+    /** Opens the lookups, and has them wait in vain for those tables. */
+    private void stall(String... tables) {
+        lookups = almanac.openLookups(LOCAL.withDeadline(Duration.ofMillis(300)));
+        for (String table : tables) {
+            hold(table);
+            awaitStall(table);
+        }
+    }
+
+    private void hold(String table) {
+        copies.forEach(copy -> copy.waitsByTable.put(table, new CompletableFuture<>()));
+    }
+
+    /** Of the first lookup that doesn't fail because this process stood still. */
+    private Problem problemBesideSilence(String table) {
+        while (true) {
+            await(() -> !lookups.isInOutage());
+            Problem problem = problemOf(table);
+            if (!isOfSilence(problem)) {
+                return problem;
+            }
+        }
     }
 
     private void awaitStall(String table) {

@@ -297,6 +297,17 @@ class LocalTablesTest extends ApiContract {
     }
 
     @Test
+    void clientThatTakesAFolderOverSavesItsOwnTablesOnceTheyAreCurrent(@TempDir Path folder) throws Exception {
+        Lookups first = client(http.token()).openLookups(LOCAL.withLocalFolder(folder));
+        Lookups second = client(http.token()).openLookups(LOCAL.withLocalFolder(folder));
+        second.keepLocal(tenantName).join();
+
+        first.close();
+
+        Installation.await("the folder has the table", () -> holds(folder, "Apple"));
+    }
+
+    @Test
     void tenantsNameThatNoCommandCouldCarryIsRefused() {
         Lookups lookups = client(admin.token()).openLookups(LOCAL);
 
