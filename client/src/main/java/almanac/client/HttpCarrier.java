@@ -26,6 +26,12 @@ final class HttpCarrier implements Carrier {
     private static final int MOST_ATTEMPTS = 5;
     private static final int BATCH_BYTES = 128 << 10;
 
+    /**
+     * A lane that has had a link sends nothing more while so many bytes are unanswered, late and repeated ones too. Its serving nodes
+     * are probably loading their copies, and each lookup that waits there takes their time from that.
+     */
+    static final int STOPGAP_BYTES = 32 << 10;
+
     private final Lane lane;
     private final Loop loop;
     private final Transport transport;
@@ -44,6 +50,7 @@ final class HttpCarrier implements Carrier {
     private final List<Query> untried = new ArrayList<>();
 
     private @Nullable Query lastAnswered;
+    private long openBytes;
     private boolean hasAnswered;
     private boolean hasFailed;
     private long triedOutAtNanos = System.nanoTime() - TRIAL_GAP_NANOS;
@@ -54,6 +61,7 @@ final class HttpCarrier implements Carrier {
         final List<Future<?>> replies = new ArrayList<>();
 
         final List<Future<?>> timers = new ArrayList<>();
+        int bytes;
         int open;
         boolean isThrottled;
         boolean hasEnded;
@@ -187,7 +195,7 @@ final class HttpCarrier implements Carrier {
     }
 
     private void flush() {
-        while (awaited.size() < MOST_BATCHES && !queued.isEmpty()) {
+        while (awaited.size() < MOST_BATCHES && room() > 0 && !queued.isEmpty()) {
             Object company = queued.keySet().iterator().next();
             Backlog queue = Objects.requireNonNull(queued.remove(company));
             Post batch = take(queue);
@@ -200,16 +208,20 @@ final class HttpCarrier implements Carrier {
         }
     }
 
+    /** For the next request. */
+    private long room() {
+        return lane.hasHadLink() ? STOPGAP_BYTES - openBytes : BATCH_BYTES;
+    }
+
     private Post take(Backlog queue) {
         Post batch = new Post();
-        int bytes = 0;
-        while (!queue.isEmpty() && bytes < BATCH_BYTES) {
+        while (!queue.isEmpty() && batch.bytes < room()) {
             PendingLookup lookup = Objects.requireNonNull(queue.poll(any -> true));
             if (lookup.settled || lookup.ageNanos() > options.deadline().toNanos()) {
                 lane.stopCountingOn(this, lookup);
             } else {
                 batch.lookups.add(lookup);
-                bytes += lookup.bytes();
+                batch.bytes += lookup.bytes();
             }
         }
         return batch;
@@ -230,9 +242,10 @@ final class HttpCarrier implements Carrier {
         HttpNode node = transport.choose(batch.tried);
         batch.tried.add(node);
         batch.open++;
+        openBytes += batch.bytes;
         if (batch.tried.size() < MOST_ATTEMPTS) {
             Runnable repeat = () -> {
-                if (awaited.contains(batch) && !batch.isThrottled) {
+                if (awaited.contains(batch) && !batch.isThrottled && room() > 0) {
                     node.suspect();
                     attempt(batch, call);
                 }
@@ -240,11 +253,12 @@ final class HttpCarrier implements Carrier {
             batch.timers.add(loop.schedule(repeat, options.longWaitNanos(), TimeUnit.NANOSECONDS));
         }
         batch.replies.add(ask(call, node, response -> {
+            openBytes -= batch.bytes;
             if (!batch.hasEnded) {
                 batch.open--;
                 ended(batch, node, response);
-                flush();
             }
+            flush();
         }));
     }
 
@@ -340,10 +354,21 @@ final class HttpCarrier implements Carrier {
                 .anyMatch(index -> new Problem(0, resultAt(response, index)).isTooMany());
     }
 
+    /** Lets the lookups that it has yet to send take a link. */
+    void reroute() {
+        takeQueued().forEach(lookup -> lane.sendElsewhere(this, lookup));
+    }
+
+    private List<PendingLookup> takeQueued() {
+        List<PendingLookup> unsent = new ArrayList<>();
+        queued.values().forEach(queue -> queue.removeAll(unsent::add));
+        queued.clear();
+        return unsent;
+    }
+
     @Override
     public void abandonAll(Consumer<PendingLookup> settle) {
-        queued.values().forEach(queue -> queue.removeAll(settle));
-        queued.clear();
+        takeQueued().forEach(settle);
         for (Post batch : awaited) {
             batch.end();
             batch.lookups.forEach(settle);

@@ -312,6 +312,11 @@ final class Lane {
         hasHadLink = true;
         cutOffAtNanos = null;
         http.forgetAnswers();
+        http.reroute();
+    }
+
+    boolean hasHadLink() {
+        return hasHadLink;
     }
 
     void linkClosed() {

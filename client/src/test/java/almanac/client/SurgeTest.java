@@ -21,12 +21,17 @@ class SurgeTest extends FakeCluster {
     private static final Query LOUD = new Query(TableName.parse("loud/hosts"), Collections.nCopies(100, "k"));
     private static final Query QUIET = query("acme/hosts", "quiet");
 
+    private static final String NOT_LOADED = "not-loaded";
+
     private volatile boolean answersOverHttp;
 
     @Override
     Answer answer(FakeHttpNode.Request request) {
         if (!request.target().equals("/v1/lookup")) {
             return super.answer(request);
+        }
+        if (request.body().contains(NOT_LOADED)) {
+            return Answer.STALL;
         }
         return answersOverHttp
                 ? Answer.ok("{'results': [{'version': 1, 'stale': false, 'rows': [{'via': 'http'}]}]}")
@@ -178,6 +183,35 @@ class SurgeTest extends FakeCluster {
             copy.kill();
         }
         await(() -> lookups.get(QUIET).columns().contains("via"));
+    }
+
+    @Test
+    void nodesThatAnswerATrialWhileTheyLoadGetLittleOverHttpAndTheRestTakesTheFirstLink() throws IOException {
+        open(HEDGING);
+        answersOverHttp = true;
+        for (FakeCopy copy : copies) {
+            copy.kill();
+        }
+        await(() -> lookups.get(QUIET).columns().contains("via"));
+        String key = NOT_LOADED + "x".repeat(1000);
+        List<CompletableFuture<Rows>> surge = Stream.generate(() -> lookups.getAsync(query("acme/hosts", key)))
+                .limit(1000)
+                .toList();
+        await(() -> postedLookups().anyMatch(body -> body.contains(NOT_LOADED)));
+
+        copies.forEach(FakeCopy::revive);
+
+        // Only a lookup that looks for a link opens one.
+        await(() -> {
+            var unused = lookups.getAsync(QUIET);
+            return surge.get(999).isDone();
+        });
+        assertThat(surge.get(999).join().value(0, "node")).isNotNull();
+        assertThat(postedLookups()
+                        .filter(body -> body.contains(NOT_LOADED))
+                        .mapToInt(String::length)
+                        .sum())
+                .isLessThan(3 * HttpCarrier.STOPGAP_BYTES);
     }
 
     private Stream<String> postedLookups() {
