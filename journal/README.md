@@ -41,7 +41,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Uploads
 
-- [Where the main job's time goes, on one machine](where-the-time-goes.md) and [on many](where-the-time-goes-on-many-machines.md), with [its tails there](tails-on-many-machines.md)
+- [Where the main job's time goes, on one machine](where-the-time-goes.md) and [on many](where-the-time-goes-on-many-machines.md), with [its tails there](tails-on-many-machines.md) and [its limits after the fixes](limits-after-the-fixes.md)
 - [The replace under load: bulk work runs no wider than its bottleneck](first-main-job.md)
 - [Row files: saving and spreading an upload while it arrives](row-files.md)
 - [Fewer cycles for a row](cheaper-rows.md)

@@ -13,11 +13,12 @@ With a cluster and 12 busy processes on four cores, 31 of the node's first reads
 
 ## Cause
 
-Not traced. The time probably goes on the first use of code and links, and a forwarded lookup ends after 2 s.
+A log of the node's classes showed it loading and linking 200 to 400 in the six seconds after its port opened, step by step along the way of a forwarded lookup. On a starved machine that outlasts the 1.5 s in which a table must be found, or the lookup's 2 s.
 
 ## Fix
 
-None was tried.
+None. Before it opened its port, a trial build prepared the two messages of a forwarded lookup, and looked up a table that does not exist. In five restarts 57 to 95 reads failed, against 27 to 120 in five without that.
+A whole rehearsal needs a real table on another node, and would put off every start. It was not built.
 
 ## Cost
 
@@ -25,4 +26,4 @@ None.
 
 ## Test
 
-None. It shows only on a starved machine, and not every time. It shares the test of [the other waits under overload](waits-under-overload.md).
+None can show it without timing, since it takes a starved machine. With the busy processes, the tester's script showed it in each of those ten restarts.

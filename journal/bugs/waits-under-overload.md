@@ -1,6 +1,6 @@
 # Requests wait or are refused when a node is flooded or cold
 
-Names: waits-under-overload, reads-16
+Names: waits-under-overload
 State: open
 
 ## Who found it
@@ -16,8 +16,7 @@ Models, in benchmarks and in testers' runs.
 | A RESP connection that flooded a busy node was closed, once | [The last checks of 0.4.0](../last-checks-of-0.4.0.md#what-failed) |
 | Thousands of long polls hold up other tenants' uploads | [Surges](../surges.md#long-polls) |
 | Edits take up to a second to show during a large replace | [The committer's threads](../committer-threads.md) |
-| New processes refuse lookups for half a minute under the whole load | [Many machines](../where-the-time-goes-on-many-machines.md#the-mixed-load) |
-| A restarted node's first lookups fail on overloaded cores | [reads-16](reads-16.md) |
+| In a surge, a quiet tenant misses the guards and a few of its requests are refused. An edit's refusal can take 10 s | [The limits after the fixes](../limits-after-the-fixes.md#4-surges) |
 
 ## Cause
 
@@ -33,9 +32,11 @@ Two cases are fixed.
 
 Long polls now [end with their clients](reads-outlive-their-clients.md). The wait of up to a second while thousands arrive was not traced further.
 
-The late refusals were left as they are. Refusing at once [was measured](../one-admission.md#a-refusal-over-http-is-not-cheap), and cost a third of the goodput without making refusals prompt. Nothing was tried for the last three cases.
+The late refusals were left as they are. Refusing at once [was measured](../one-admission.md#a-refusal-over-http-is-not-cheap), and cost a third of the goodput without making refusals prompt. Nothing was tried for the last two cases.
+
+What was put down to new processes was [a busy table that moved](busy-table-that-moves.md). [A restarted node's first lookups](reads-16.md) have a file of their own.
 
 ## Test
 
 `FollowersTest.tableGoesAheadOfItsOwnFollowersThousandsOfUnknownTenants` and `LoneRequestsTest.tenantThatHasNoRoomOrTurnIsRefusedOneCommandOrEditAtATime` show the two fixes.
-`LookupRoundsTest.firstRefusalsOfASurgeComeAtOnceToo` is expected to fail, and shows the late refusals. The others show only on starved machines, and not on every run.
+`firstRefusalsOfASurgeComeAtOnceToo` in `LookupRoundsTest` and in `EditAdmissionTest` is expected to fail, and shows the late refusals. The others show only on starved machines, and not on every run.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -79,6 +80,15 @@ class EditAdmissionTest {
         assertThat(percentile(afterOnset(refusalMillis), 99)).isLessThan(50);
         assertThat(percentile(quietMillis, 99)).isLessThan(100);
         assertThat(overload.isOn()).isFalse();
+    }
+
+    @Test
+    @KnownBug("waits-under-overload")
+    void firstRefusalsOfASurgeComeAtOnceToo() {
+        sendAtRate(30_000, 1, 5, () -> "flood");
+        run();
+
+        assertThat(Collections.max(refusalMillis)).isLessThan(50);
     }
 
     @Test
