@@ -15,7 +15,7 @@ The one machine at hand was full of other work, so no wait on it could be laid t
 
 Twenty-one shared virtual machines ran 4 store nodes (three with a pointer node), 2 committers, 2 builders, 8 serving nodes, 3 generators, an observer of the large table and a sender. The sender had 8 cores, and the others 4.
 Their links are tunnels on their own cores, and their processors differ by up to a factor of two. The load was the mixed one through the Java client, on 24,000 tables beside one of 300 million rows.
-[The scripts](../experiments/spread/README.md) were those of the earlier runs. The builds, from b7e2784f on, also counted each second what the client sent and why a lookup failed. It took 65 core-hours.
+[The scripts](../experiments/spread/README.md) were those of the earlier runs. The builds, from b7e2784f on, also counted each second what the client sent and why a lookup failed. It took 67 core-hours.
 
 ## 1. No answer was wrong in 13 replaces
 
@@ -61,4 +61,6 @@ One cluster lost power four times under the load, with [the client's bound over 
 - **No node exited, no connection was closed in place of a refusal, and no answer was wrong.** 2,786 edits had no reply, and each of those had met the generator's own limit of 10 s, which is also the longest that a node lets an edit wait.
 - **A quiet tenant misses the guards, and refusals miss the 50 ms,** as [before](bugs/waits-under-overload.md). Only the Java client's own refusals are prompt, and on slower machines their p99 at 1.5 times was 1.5 s.
 - At 3 times, the Java client's generator sent 6.6 of the 8.8 million keys a second that were due, and its lateness counts against the goodput. The node went on answering 114% of its peak.
-- b7e2784f, on other machines, had 110 and 109% over RESP, with refusals at 1,045 and 1,196 ms, and 122 and 125% through the Java client. The two builds were not run in turn, so the difference is not explained.
+- Goodput varies too much to tell builds apart. In turn on one machine each, b7e2784f and this build had 66 and 105% against 87 and 65% over RESP, and 71 and 63% against 118 and 126% through the Java client.
+  Over RESP at 3 times, refusals took 5 to 6 s in both runs of this build, and 1.2 to 2.2 s in three of the older. Its measured peaks were higher, and so were its floods. That was not traced.
+- One more run never began, since a node found its port in use. We did not see what held it.
