@@ -1,6 +1,7 @@
 package almanac.cli.api;
 
 import static almanac.cli.Installation.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.Installation;
@@ -9,11 +10,15 @@ import almanac.cli.cluster.LocalCluster;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.PointerService;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ForcedStartTest {
     private static final String TABLES = "/v1/tenants/acme/tables/";
     private static final String PRICES = TABLES + "prices";
+    private static final Pattern STORED_MAP = Pattern.compile("map/[0-9a-f]{16}x");
 
     @Test
     void noVersionThatWasLostIsGivenOutAgain(@TempDir Path home) throws Exception {
@@ -96,6 +102,66 @@ class ForcedStartTest {
         } finally {
             cluster.killAll();
         }
+    }
+
+    /** Neither the disk nor the stored map names the node that has the objects. */
+    @Test
+    void diskFromBeforeTheStoreMovedGoesOnFromTheStoredMapOnTheNewNode(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        almanac.ok(
+                Map.of(),
+                "cluster init --dir data --port " + FreePorts.find()
+                        + " 127.0.0.1=pointer 127.0.0.1=commit,build,serve 127.0.0.1=store");
+        Path data = almanac.home().resolve("data");
+        LocalCluster cluster = LocalCluster.open(data);
+        ClusterConfig config = cluster.config();
+        NodeConfig pointer = config.nodes().getFirst();
+        NodeConfig store = config.nodes().getLast();
+        Http http = new Http(config.nodes().get(1).url(), config.adminToken(), Map.of());
+        PointerService.format(config, pointer);
+        try {
+            cluster.up();
+            http.put("/v1/tenants/acme", "").ok();
+            http.post(PRICES + "/replace", "sku,price\na,1\nb,1\n").ok();
+            cluster.kill(pointer.id());
+            copy(config.folderOf(pointer), home.resolve("older"));
+            cluster.up();
+            put(http, "a", "2");
+            http.delete(PRICES + "/rows/b").ok();
+            http.post(PRICES + "/purge", "").ok();
+            await("the store has a map", () -> hasStoredMap(config.folderOf(store)));
+            almanac.ok(Map.of(), "cluster add --dir data store");
+            almanac.ok(Map.of(), "cluster remove --force --dir data " + store.id());
+
+            cluster = LocalCluster.open(data);
+            cluster.kill(pointer.id());
+            Files.move(config.folderOf(pointer), home.resolve("lost"));
+            Files.move(home.resolve("older"), config.folderOf(pointer));
+            PointerService.force(cluster.config(), pointer);
+            cluster.up();
+
+            put(http, "c", "3");
+            await(
+                    "the table has had its visit",
+                    () -> http.get(PRICES + "/export").status() != 503);
+            assertThat(http.get(PRICES + "/export").text().lines())
+                    .containsExactlyInAnyOrder("sku,price", "a,2", "c,3");
+        } finally {
+            LocalCluster.open(data).killAll();
+        }
+    }
+
+    private static boolean hasStoredMap(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (STORED_MAP.matcher(Files.readString(file, ISO_8859_1)).find()) {
+                    return true;
+                }
+            }
+        } catch (NoSuchFileException | UncheckedIOException _) {
+            // The node has just replaced a file.
+        }
+        return false;
     }
 
     /** The first write after a restart, which may have to be sent again. */

@@ -74,6 +74,11 @@ public final class Roster implements AutoCloseable {
         glimpsed = Membership.of(map);
     }
 
+    /** The same for members that a map is to go on with. */
+    public void glimpse(Membership members) {
+        glimpsed = members;
+    }
+
     /** The members and the seeds, for the check of a map. */
     public ClusterConfig witnesses() {
         Membership known = current.membership();

@@ -3,6 +3,7 @@ package almanac.server.identity;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.clean.StoredMaps;
 import almanac.engine.core.Role;
 import almanac.engine.port.ObjectStore;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -23,25 +23,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks the store and every node whether a pointer group may start from a map. It changes nothing, so after a refusal
  * the right disks can simply be put back.
- *
- * @param storeOfAnyEra opens the same store for a reader that names no era, whom store nodes of all eras answer
  */
 public record Inquest(
         StoreMarks marks,
         ObjectStore store,
-        Supplier<ClosableObjectStore> storeOfAnyEra,
+        StoreSearch search,
         Witnesses witnesses,
         Supplier<List<NodeConfig>> nodes) {
     /**
      * @param seen the points that have been seen
      * @param outdated the keys of records that the map must start without
      * @param later the map that a forced start must go on from in place of its own, which may name deleted objects
+     * @param members those that it must go on with in place of that map's, since the store nodes have changed
      */
     public record Findings(
             List<Point> seen,
             Set<String> outdated,
-            @Nullable Changes later) {
-        public static final Findings NONE = new Findings(List.of(), Set.of(), null);
+            @Nullable Changes later,
+            @Nullable Membership members) {
+        public static final Findings NONE = new Findings(List.of(), Set.of(), null, null);
     }
 
     /**
@@ -52,9 +52,12 @@ public record Inquest(
      * @param shown a point that some node showed earlier
      */
     public Findings approve(Changes own, boolean forced, @Nullable Point shown) {
-        Changes later = forced ? storedMapAfter(own).orElse(null) : null;
-        Changes map = later == null ? own : later;
+        StoreSearch.Found found = forced ? searchAfter(own) : StoreSearch.Found.NOTHING;
+        Changes map = Objects.requireNonNullElse(found.map(), own);
         marks.glimpse(map);
+        if (found.members() != null) {
+            search.roster().glimpse(found.members());
+        }
         List<Testimony> ofStore = marks.read().join();
         List<Testimony> all = new ArrayList<>(ofStore);
         all.addAll(witnesses.askAll(nodes.get()).join());
@@ -64,32 +67,31 @@ public record Inquest(
             Adoption.check(map, store, ofStore);
         }
         if (marks instanceof StoreNodeMarks && Inheritance.isInDoubt(map, all)) {
-            try (ClosableObjectStore folders = storeOfAnyEra.get()) {
+            try (ClosableObjectStore folders =
+                    search.storeOfAnyEra().apply(search.roster().current())) {
                 Inheritance.check(map, folders);
             }
         }
         return new Findings(
                 all.stream().map(Testimony::seen).filter(Objects::nonNull).toList(),
                 forced ? outdatedFolders(Point.of(map)) : Set.of(),
-                later);
+                found.map(),
+                found.members());
     }
 
     /** One of another line counts for nothing, so that its store still refuses this map. */
-    private Optional<Changes> storedMapAfter(Changes map) {
+    private StoreSearch.Found searchAfter(Changes map) {
         Point end = Point.of(map);
         if (end == null) {
-            return Optional.empty();
+            return StoreSearch.Found.NOTHING;
         }
-        Optional<Changes> stored;
         if (marks instanceof StoreNodeMarks) {
-            try (ClosableObjectStore folders = storeOfAnyEra.get()) {
-                stored = new Folders(folders).mapAfter(map.revision());
-            }
-        } else {
-            stored = StoredMaps.latestAfter(map.revision(), store, CompletableFuture::join);
+            return search.after(map, end);
         }
-        return stored.filter(
-                later -> Objects.requireNonNull(Point.of(later)).identity().isOfLine(end.identity()));
+        return StoredMaps.latestAfter(map.revision(), store, CompletableFuture::join)
+                .filter(later -> StoreSearch.isOfLine(Point.of(later), end))
+                .map(later -> new StoreSearch.Found(later, null))
+                .orElse(StoreSearch.Found.NOTHING);
     }
 
     /** Whether the store knows of no era after the map's. Blocks, and fails while the store can't be asked. */

@@ -70,10 +70,13 @@ final class HttpPeers implements Peers {
 
     /** Takes in a new list of nodes. Any thread. */
     void learn(ClusterConfig cluster) {
-        for (NodeConfig node : cluster.nodes()) {
-            links.compute(node.id(), (_, known) -> known != null && known.node.equals(node) ? known : new Link(node));
-        }
+        cluster.nodes().forEach(this::learn);
         links.values().removeIf(link -> !cluster.nodes().contains(link.node));
+    }
+
+    /** Takes in one more. Any thread. */
+    void learn(NodeConfig node) {
+        links.compute(node.id(), (_, known) -> known != null && known.node.equals(node) ? known : new Link(node));
     }
 
     /** Answers a call from another node. */

@@ -37,6 +37,7 @@ import almanac.server.identity.LastWrites;
 import almanac.server.identity.NodeIdentity;
 import almanac.server.identity.ServingProof;
 import almanac.server.identity.StoreNodeMarks;
+import almanac.server.identity.StoreSearch;
 import almanac.server.identity.Witness;
 import almanac.server.identity.Witnesses;
 import almanac.server.net.IdleConnections;
@@ -144,7 +145,11 @@ public final class RunningNode implements AutoCloseable {
         Inquest inquest = new Inquest(
                 ObjectStores.marksOf(store, new StoreNodeMarks(roster::witnesses, roster::glimpse, witnesses)),
                 store,
-                () -> ObjectStores.open(roster.current(), network.withoutEra()),
+                new StoreSearch(
+                        roster,
+                        witnesses,
+                        Seeds.asker(new HttpPeers(cluster, network, peerLoop), scheduler),
+                        members -> ObjectStores.open(members, network.withoutEra())),
                 witnesses,
                 () -> roster.witnesses().nodes());
         PointerService pointerService = self.has(Role.POINTER)

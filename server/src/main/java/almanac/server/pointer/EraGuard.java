@@ -83,9 +83,16 @@ final class EraGuard implements NodeIdentity.Member {
         Identity identity = end == null ? Identity.newLine(null, random::nextLong) : end.identity();
         long era = log.position().era();
         long revision = last.revision();
+        if (findings.members() != null) {
+            members = findings.members().withVotersOf(members);
+            LOG.warn(
+                    "The forced start goes on with the store nodes {}, since they have changed",
+                    members.stores().ids());
+        } else if (findings.later() != null) {
+            members = Objects.requireNonNull(Membership.of(last)).withVotersOf(members);
+        }
         if (findings.later() != null) {
             era = Math.max(era, Objects.requireNonNull(end).era().number());
-            members = Objects.requireNonNull(Membership.of(last)).withVotersOf(members);
             LOG.warn(
                     "The forced start goes on from the store's map at revision {}, since the disk ends at {}",
                     revision,

@@ -130,7 +130,7 @@ class PointerRecoveryTest {
                 if (!forced) {
                     throw new Refusal("The store has seen more");
                 }
-                return new Inquest.Findings(List.of(), Set.of(), stored);
+                return new Inquest.Findings(List.of(), Set.of(), stored, null);
             });
 
             assertThat(group.readAfterForce()).isEqualTo(Map.of("key", "in the store"));
