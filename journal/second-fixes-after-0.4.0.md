@@ -16,6 +16,23 @@ Each tester had four cores of a shared machine, whose load average was 40 to 400
 
 The records under faults showed no loss and no wrong answer. The finds came mostly from reading the code and then telling a short story, and about half of the 26 had been listed as leads.
 
+## Testing of the fixes
+
+Further testers tried to break the fixes, for 20 to 45 minutes each. They found 13 bugs. The mends of those had no tester.
+
+| Fixes of | What held | Finds |
+|---|---|---|
+| Threads and the operator's commands | 25 faults under 357,517 edits, and 1,704 bad or cut requests, ended no node. A committer that a debugger stopped ended its node after 60 s. The commands work on nodes of 0.4.0 | try-threads-1 to 3 |
+| Forced starts and voters | Seven changes of voters with a newcomer or leader that was killed or paused. A force after a roll from 0.4.0 and back | try-forced-4 and 5 |
+| The Java client | 693 drops, restores and edits under 83,000 enrichments. 1,500 local tables through freezes | try-client-5 to 8 |
+| Merges and undo | About 530 stories. From 0.4.0 forward, back, forward and through `--finish` | try-merges-7 and 8 |
+| Erasures, room and admission | 138 purges and 18,543 edits through 42 faults, 16 of them power cuts. The closing of Ratis's segment was read against its source | try-room-1 and 2 |
+
+No tester tried the fixes of the sync and of reruns, of wrong clocks and outages, of the page, of a restart in a cut on a bucket, or [those from separate machines](limits-after-the-fixes.md).
+
+Second readers found the changed tests and models as strict as before, with two exceptions. `MergeHours` lets another table's hours end a restored merge at level 6, and `SilentNodesTest` waits 15 s where it waited 45.
+The checker no longer excuses a refused undo after overlapping merges, which is right only from level 7.
+
 ## The suspects
 
 A suspect that became a find is not repeated here. "Seen" means once, on real processes.
@@ -56,6 +73,8 @@ All are read from the code, unless they say otherwise.
 | Reruns | An approved review ends no earlier run's record, so a later upload of that run's bytes may report the old outcome |
 | Copies | If reading the shelf fails at a start, lost dormant copies wake only when they are asked for |
 | Commands | `safe_to_stop` counts a stuck copy for 5 s. `up` after an interrupted `join` starts its leftover entry. A drain ignores uploads that arrive after it began |
+| Forced starts | Shown twice, as try-room-1: after an erasure, `cluster force` on a spare says that it goes ahead, and is ignored. The manual says to force no spare |
+| Columns | If a row is deleted while a column is removed, and that removal is undone, `undelete` refuses the column's old value |
 | Kubernetes | Pods keep their own secret, so they wouldn't take the one that `recover` makes |
 | Not tried | `give-up` with three stores, backups in parts, remote zones in an upgrade, the web page, the sync from a bucket, and most of the suspects that old fixes left without a test |
 

@@ -53,7 +53,7 @@ final class KeyMeeting {
             case Upload upload ->
                 isKept && upload.earlier() != Earlier.SEEN && upload.earlier() != Earlier.OVERWRITTEN
                         ? spare()
-                        : upload(upload, isKept ? sent : fileRow);
+                        : upload(upload, isKept, isKept ? sent : fileRow);
             case Restore(Map<String, Edited> edits) -> restore(edits.getOrDefault(key, Edited.not(fileRow)));
         };
     }
@@ -109,7 +109,7 @@ final class KeyMeeting {
         }
     }
 
-    private Edited upload(Upload upload, @Nullable Map<String, String> sent) {
+    private Edited upload(Upload upload, boolean isKept, @Nullable Map<String, String> sent) {
         Map<String, Place> ended = new TreeMap<>();
         earlier.forEach((name, place) -> {
             if (upload.earlier() == Earlier.SEEN
@@ -134,7 +134,8 @@ final class KeyMeeting {
                 counts.add(Count.KEPT);
             }
         });
-        later.forEach((name, place) -> held.put(name, place.outrun(inFile(name), upload)));
+        later.forEach((name, place) ->
+                held.put(name, isKept ? place.leftAlone(inFile(name)) : place.outrun(inFile(name), upload)));
         if (before.isDeletion() && fileRow != null) {
             deletion = deletion.metByKey(later.isEmpty());
         }

@@ -51,12 +51,7 @@ public final class Meeting {
                 edits.put(key, edited);
                 return;
             }
-            KeyMeeting meeting = new KeyMeeting(
-                    key,
-                    edited,
-                    kept.contains(key) ? fromStranger(incoming) : incoming,
-                    kept.contains(key),
-                    sent.row(key));
+            KeyMeeting meeting = new KeyMeeting(key, edited, incoming, kept.contains(key), sent.row(key));
             edits.put(key, meeting.result);
             meeting.counts.forEach(count -> keys(counted, count).add(key));
             meeting.openCounts.removeAll(meeting.counts);
@@ -67,21 +62,6 @@ public final class Meeting {
         });
         all.putAll(edits);
         edits.values().removeIf(edited -> !edited.isHeld() && edited.met().isEmpty());
-    }
-
-    /** No two replaces with one base are committed, so no other has that sender. */
-    private static Incoming fromStranger(Incoming incoming) {
-        return incoming.way() instanceof Upload upload
-                ? new Incoming(
-                        incoming.columns(),
-                        incoming.file(),
-                        incoming.base(),
-                        new Upload(
-                                upload.earlier(),
-                                upload.nowMillis(),
-                                upload.settleMillis(),
-                                "a merge after " + incoming.base()))
-                : incoming;
     }
 
     /** The keys that are held afterwards, and cleared ones that no upload has met yet. */

@@ -137,6 +137,18 @@ class OldFilesTest extends ApiContract {
     }
 
     @Test
+    void mergeFromBeforeAnEditIsNoAgreementBesideAReplaceWithABase() {
+        http.patch(table, "{'settle_hours':0}").ok();
+        String options = "?on_conflict=rebase&base=" + http.get(table).version();
+        http.post(table + "/merge", "sku,price\njug,9.99\n").ok();
+        correct("9.99");
+        http.post(table + "/replace" + options, nightly("12.00")).ok();
+        http.post(table + "/merge", "sku,price\njug,9.99\n").ok();
+
+        assertThat(http.get(table + "/edits").text()).contains("jug");
+    }
+
+    @Test
     void sourceThatTakesACorrectionOverStillSettlesItAfterAnExport() {
         correct("9.99");
         var _ = export();

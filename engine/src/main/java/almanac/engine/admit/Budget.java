@@ -71,6 +71,11 @@ public final class Budget {
         return payer + " (connections)";
     }
 
+    /** Its third, for the tables that it follows. They stay, and in its own share would leave no room for its requests. */
+    public static String followsOf(String payer) {
+        return payer + " (follows)";
+    }
+
     public long bytes() {
         return bytes;
     }

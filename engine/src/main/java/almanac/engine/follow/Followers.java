@@ -91,7 +91,7 @@ public final class Followers {
     Topic topic(Subscriber asker, String name, Function<Charge, Topic> make) {
         Topic topic = topics.get(name);
         if (topic == null) {
-            Charge charge = budget.open(asker.payer());
+            Charge charge = budget.open(Budget.followsOf(asker.payer()));
             if (!charge.tryAddLasting(TOPIC_BYTES)) {
                 throw budget.refusal();
             }

@@ -5,6 +5,8 @@ import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.Charge;
 import almanac.engine.catalog.LastRead;
 import almanac.engine.catalog.Placement;
 import almanac.engine.core.Caller;
@@ -99,6 +101,25 @@ class FollowersTest {
             assertThat(mostBytes)
                     .as("the bytes that it holds")
                     .isLessThanOrEqualTo(node.engine.budget().bytes() * 2 / 3);
+        });
+    }
+
+    @Test
+    void tenantThatFollowsAllThatItMayStillHasRoomForALargeRequest() {
+        Scene.small(scene -> {
+            Tokens.Issued token = RevocationsTest.issue(scene);
+            Machine node = scene.cluster.machine("serve-1");
+            Budget budget = node.engine.budget();
+            budget.resize(8 << 20);
+            scene.network.holdRequests(starting("barrier"));
+            Listener greedy = new Listener(scene.auditor, scene.cluster.world);
+            greedy.connect(node, node.engine.tokens().recognize(token.token()));
+            IntStream.range(0, 3000).forEach(name -> greedy.follow("acme/none-" + name));
+            scene.cluster.within(500, "its share is full", () -> budget.usedBytes() > budget.bytes() * 0.49);
+
+            try (Charge request = budget.open("acme")) {
+                assertThat(request.tryAdd(1 << 20)).isTrue();
+            }
         });
     }
 

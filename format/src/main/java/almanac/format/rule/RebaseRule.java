@@ -339,8 +339,9 @@ public final class RebaseRule {
         next.setBlank(version);
         agreeing[place - Notes.ROW] = agrees;
         // An export has the value from the table itself, which shows nothing of the source.
-        boolean leaves =
-                isLeaving || (agrees && terms.sender() == Terms.NOBODY && terms.earlier() == Terms.Earlier.STAND);
+        boolean leaves = isLeaving
+                || (isOfLaterMerge && version > terms.base())
+                || (agrees && terms.sender() == Terms.NOBODY && terms.earlier() == Terms.Earlier.STAND);
         if (version > terms.base() && !leaves) {
             if (agrees && terms.earlier() != Terms.Earlier.GIVE_WAY) {
                 next.set(version, false, terms.nowMillis(), joined(note.agreedBy), compared);
@@ -396,9 +397,6 @@ public final class RebaseRule {
 
     /** With the sender of the row that agrees. Nearly all places have the same senders, so the last answer is kept. */
     private Agreed joined(Agreed earlier) {
-        if (isOfLaterMerge) {
-            return earlier.and(Terms.NOBODY);
-        }
         if (earlier.includes(terms.sender())) {
             return earlier;
         }

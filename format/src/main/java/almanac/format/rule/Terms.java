@@ -15,7 +15,7 @@ public record Terms(long base, Earlier earlier, OnClash onClash, long settleMill
     /** The sender of every upload up to release 0.3.0, whose agreements anybody can settle. */
     static final long EVERYBODY = 0;
 
-    /** Agrees in the place of an upload's sender, with a row that a later merge put into its file. It also sends exports, which agree with nothing. No sender has an even number. */
+    /** Sends exports, which agree with nothing. Earlier releases also had it agree with a later merge's row. No sender has an even number. */
     static final long NOBODY = 2;
 
     /** What becomes of the edits at or before the base. */
