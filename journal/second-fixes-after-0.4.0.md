@@ -33,6 +33,14 @@ No tester tried the fixes of the sync and of reruns, of wrong clocks and outages
 Second readers found the changed tests and models as strict as before, with two exceptions. `MergeHours` lets another table's hours end a restored merge at level 6, and `SilentNodesTest` waits 15 s where it waited 45.
 The checker no longer excuses a refused undo after overlapping merges, which is right only from level 7.
 
+## A roll from 0.4.0, judged by both rules
+
+The checker of 0.4.0 rolled three nodes to 5068b5f5, back, forward and through `--finish`, without faults, on six crowded cores. **It reported 34 wrong answers,** since the fixes changed how replaces and undos meet merges, at either level.
+The new checker then judged the same record, and reported 10. No finding is in both lists. The old one objects to versions of the table `small` up to 1881 and from 4182 on, which new nodes made. The new one objects only to versions made about the time of the way back, before the second roll was through.
+So each release followed its own rule, and no checker can yet judge a roll as a whole. Neither reported a lost write or a wrong lookup. The old one reported one export with a row more than its model had, which the new one accepts.
+
+Six lookups failed in the roll, all through the Java client of 0.4.0. That is not traced. The longest edit took 2.0 s.
+
 ## The suspects
 
 A suspect that became a find is not repeated here. "Seen" means once, on real processes.

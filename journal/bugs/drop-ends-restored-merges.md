@@ -1,7 +1,7 @@
 # Another table of the same name ended a restored table's merges
 
 Names: try-merges-2
-State: fixed, for merges from level 7 on
+State: open for merges from before level 7. The rest is fixed
 
 ## Who found it
 
@@ -38,3 +38,4 @@ A merged table's base has about 5 more bytes, and about 15 for each line aside. 
 
 `MergeOmissionsTest.norDoTheyOnceTheRestoreIsTakenBackAndMadeAgain`, `norDoTheyOnceTheDropHasLeftTheHistory` and `mergesOfADroppedTableStillEndByItsHoursOnceTheDropHasLeftTheHistory` failed without the lines. The tests beside them play both levels.
 The simulation's `MergeHours` follows each merge from table to table, and demands the result whatever the history has.
+`MergeOmissionsTest.norDoThoseFromBeforeLevel7` is expected to fail.

@@ -1,7 +1,7 @@
 # A forced start from a restored or long replaced disk can damage tables
 
 Names: restored-pointer-disk-names-deleted-files
-State: fixed from level 7
+State: open at level 6, and in the cases under "What is left". The rest is fixed
 
 ## Who found it
 
@@ -27,6 +27,7 @@ One more run was judged wrong, since its script looked a new edit up without `mi
 - Level 6 saves no map, and the first deletion after the upgrade saves the first.
 - A store that has no room even in its reserve is cleaned without the map, or it would stay full. It gets the map in the next window.
 - If the store has lost the copy, the start goes on from the disk as before.
+- By reading: if every node has restarted without its `members` file, and no map lies on the store nodes that the old disk names, the start goes by those.
 
 ## Cost
 
@@ -37,3 +38,4 @@ A forced start waits until every object has a holder among the store nodes that 
 
 In `OlderMapTest`: `diskThatWasPutBackFromACopyGoesOnFromWhatTheCleanerWentBy`, `startFromACopyOfAnyAgeGivesAVersionThatTheTableHadSince`, `nothingIsDeletedBeforeTheStoreHasTheMap` and `mapOfManyPiecesCountsOnlyWhileItHasThemAll`.
 `PointerRecoveryTest.forcedStartGoesOnFromTheStoresMapAmongItsOwnVoters` has real members.
+`OlderMapTest.diskThatWasPutBackDamagesNoTableThoughTheStoreHadNoRoomForTheMap` is expected to fail, and stands for all cases without a map.

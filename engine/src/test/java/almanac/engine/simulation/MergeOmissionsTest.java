@@ -13,10 +13,12 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Settings;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.MergedRows;
 import almanac.format.cells.ColumnChange;
 import almanac.format.snapshot.Trail;
+import almanac.reference.KnownBug;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.util.List;
@@ -451,14 +453,25 @@ class MergeOmissionsTest {
 
     @Test
     void norDoTheyOnceTheDropHasLeftTheHistory() {
-        Scene.withLateUndos(false, scene -> {
-            long merged = mergeAndGiveTheNameToATableWithoutHours(scene, true);
-            scene.patch("jug", "price=8");
-            scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS + 3000);
-            scene.restore(merged);
-            scene.replace("", "id,price", "jug,13");
-            assertThat(scene.rows()).containsExactly("jug,9");
-        });
+        Scene.withLateUndos(false, MergeOmissionsTest::restoreOnceTheDropHasLeftTheHistory);
+    }
+
+    @Test
+    @KnownBug("drop-ends-restored-merges")
+    void norDoThoseFromBeforeLevel7() {
+        Scene.atLevel(
+                6,
+                Scene.settings(1, Scene.SHORT_HISTORY_MILLIS, Scene.DAY_MILLIS, Settings.Sizes.DEFAULT),
+                MergeOmissionsTest::restoreOnceTheDropHasLeftTheHistory);
+    }
+
+    private static void restoreOnceTheDropHasLeftTheHistory(Scene scene) {
+        long merged = mergeAndGiveTheNameToATableWithoutHours(scene, true);
+        scene.patch("jug", "price=8");
+        scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS + 3000);
+        scene.restore(merged);
+        scene.replace("", "id,price", "jug,13");
+        assertThat(scene.rows()).containsExactly("jug,9");
     }
 
     @Test

@@ -23,6 +23,7 @@ import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Tokens;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -100,6 +101,20 @@ class OlderMapTest {
 
             forceAndExpect(scene, older, rows);
             assertThat(scene.cluster.objects.names(StoredMaps.PREFIX)).hasSize(1);
+        });
+    }
+
+    @Test
+    @KnownBug("restored-pointer-disk-names-deleted-files")
+    void diskThatWasPutBackDamagesNoTableThoughTheStoreHadNoRoomForTheMap() {
+        Scene.largeForADay(scene -> {
+            fill(scene);
+            List<Change> older = mapAtRest(scene);
+            scene.delete("k50");
+            scene.cluster.objects.takesMaps = false;
+            purgeOrReplace(scene, true);
+
+            forceAndExpect(scene, older, scene.rows());
         });
     }
 
