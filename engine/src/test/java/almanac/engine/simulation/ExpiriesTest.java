@@ -13,9 +13,12 @@ import almanac.engine.history.Reads;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.snapshot.Commit;
+import almanac.reference.Seeds;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -267,6 +270,58 @@ class ExpiriesTest {
 
             assertThat(held(scene)).map(Reads.HeldEdit::key).containsExactly("filed");
         });
+    }
+
+    @Test
+    void inAnyHistoryExactlyTheDeletionsExpireWhoseKeysNoFileHasHadSince() {
+        Seeds.fixed(0, 0)
+                .andFresh(1)
+                .play(seed -> Scene.small(scene -> {
+                    scene.replace("", "id,a", "stays,1");
+                    configure(scene, new EditPolicy(null, null, null, null, null, SECONDS, null, null));
+                    Set<String> due = deleteAmongUploads(scene, new Dice(seed));
+                    List<String> lasting = held(scene).stream()
+                            .map(Reads.HeldEdit::key)
+                            .filter(key -> !due.contains(key))
+                            .toList();
+
+                    scene.outside.sleep(PAST_MILLIS);
+
+                    assertThat(held(scene)).map(Reads.HeldEdit::key).containsExactlyInAnyOrderElementsOf(lasting);
+                }));
+    }
+
+    /** Returns the keys whose deletions are to expire. Each upload has so few of the keys that some stay so. */
+    private static Set<String> deleteAmongUploads(Scene scene, Dice dice) {
+        List<String> keys = IntStream.range(0, 30).mapToObj(key -> "k" + key).toList();
+        Set<String> due = new HashSet<>();
+        long replaced = scene.ledger.now().version();
+        for (String deleted : keys) {
+            if (!scene.ledger.now().file().containsKey(deleted)) {
+                due.add(deleted);
+            }
+            scene.delete(deleted);
+            if (dice.chance(0.5)) {
+                continue;
+            }
+            List<String> named = keys.stream().filter(_ -> dice.chance(0.2)).toList();
+            boolean isMerge = dice.chance(0.5);
+            List<String> lines = new ArrayList<>(isMerge ? List.of("id,a,gone") : List.of("id,a", "stays,1"));
+            for (String key : named) {
+                boolean isRemoval = isMerge && dice.chance(0.7);
+                lines.add(key + "," + dice.below(2) + (isMerge ? "," + isRemoval : ""));
+                if (!isRemoval) {
+                    due.remove(key);
+                }
+            }
+            long base = replaced + dice.below((int) (scene.ledger.now().version() - replaced) + 1);
+            String options =
+                    isMerge ? "mode=merge&delete_column=gone" : dice.oneOf("", "on_conflict=rebase&base=" + base);
+            long version = scene.replace("allow_empty=true&" + options, lines.toArray(String[]::new))
+                    .version();
+            replaced = isMerge ? replaced : version;
+        }
+        return due;
     }
 
     @Test

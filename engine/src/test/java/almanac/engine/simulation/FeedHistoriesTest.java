@@ -131,6 +131,21 @@ class FeedHistoriesTest {
                         "kept merged rows");
     }
 
+    @Test
+    void soDoMergesThatARestoreBringsBackFromADroppedTable() {
+        Map<String, Integer> met = new TreeMap<>();
+        Seeds.fixed(0, 0)
+                .andFresh(1)
+                .playUntilMet(
+                        met,
+                        seed -> Scene.small(scene -> {
+                            new Feeds(scene, new Dice(seed), 0).playWithDrops();
+                            scene.auditor.met.forEach((what, count) -> met.merge(what, count, Integer::sum));
+                        }),
+                        "kept merged rows",
+                        "overwritten merged rows");
+    }
+
     private static final class Feeds {
         final Scene scene;
         final Dice dice;
@@ -148,6 +163,9 @@ class FeedHistoriesTest {
         final List<Runnable> open = new ArrayList<>();
 
         boolean staysOpen;
+
+        /** The model doesn't know what a drop does to a table's source tag. */
+        boolean givesSources = true;
 
         Feeds(Scene scene, Dice dice, int stillRows) {
             this.scene = scene;
@@ -265,6 +283,24 @@ class FeedHistoriesTest {
                 commitOpenUploads();
                 dice.<Runnable>oneOf(() -> undo(wrong), this::edit).run();
                 sometimes(() -> replace(0.7), () -> replace(0.7));
+            }
+        }
+
+        void playWithDrops() {
+            givesSources = false;
+            replace(1);
+            Runnable setHours = () -> MergeOmissionsTest.setMergeHours(scene, dice.oneOf(0, 12));
+            for (int round = 0; round < 8; round++) {
+                sometimes(setHours, this::merge, this::merge, this::edit, this::merge);
+                long last = scene.ledger.now().version();
+                scene.drop();
+                if (dice.chance(0.8)) {
+                    scene.replace("", header(), "k0" + cells(Map.of()));
+                    sometimes(
+                            () -> dice.oneOf(setHours, this::merge, this::edit).run(), this::merge);
+                }
+                scene.restore(last);
+                sometimes(() -> replace(0.7), this::edit, () -> replace(0.7));
             }
         }
 
@@ -477,7 +513,7 @@ class FeedHistoriesTest {
         private String anyOptions() {
             long recent = Math.max(0, scene.ledger.now().version() - dice.below(6));
             return "allow_empty=true"
-                    + (dice.chance(0.3) ? "&source=" + dice.oneOf("s", "t") : "")
+                    + (givesSources && dice.chance(0.3) ? "&source=" + dice.oneOf("s", "t") : "")
                     + (dice.chance(0.1) && !uploads.isEmpty() ? "&if_source=" + dice.oneOf("s", "t") : "")
                     + (dice.chance(0.75)
                             ? ""

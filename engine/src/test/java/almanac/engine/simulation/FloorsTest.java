@@ -12,7 +12,10 @@ import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Lookups;
 import almanac.format.cells.Keys;
+import almanac.reference.Seeds;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -336,6 +339,71 @@ class FloorsTest {
             scene.outside.sleep(5000);
             assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(again);
         });
+    }
+
+    @Test
+    void noNodeGoesBackInAnyHistoryOfDropsAndCopiesThatMissThem() {
+        Seeds.fixed(1, 2)
+                .andFresh(1)
+                .play(seed -> Scene.wide(scene -> {
+                    Dice dice = new Dice(seed);
+                    Map<String, Long> floors = new HashMap<>();
+                    scene.replace("", file(4, "1"));
+                    for (int round = 0; round < 4; round++) {
+                        scene.outside.sleep(3000);
+                        List<Machine> serving = dice.shuffled(scene.cluster.with(Role.SERVE));
+                        Network.Hold news = scene.network.holdReplies(
+                                starting("feed").and(message -> message.from().equals(serving.getFirst().id)));
+                        for (int step = dice.below(4);
+                                step >= 0 || !scene.ledger.now().exists();
+                                step--) {
+                            writeOrDrop(scene, dice);
+                            askNodes(
+                                    scene,
+                                    floors,
+                                    dice.shuffled(scene.cluster.machines).subList(0, 4));
+                        }
+                        List<Machine> away = serving.subList(dice.oneOf(1, 1, 2), serving.size());
+                        away.forEach(scene::isolate);
+                        askNodes(scene, floors, scene.cluster.machines);
+                        away.forEach(scene::reconnect);
+                        news.release();
+                    }
+                }));
+    }
+
+    private static void writeOrDrop(Scene scene, Dice dice) {
+        long version = scene.ledger.now().version();
+        Runnable replace = () -> scene.replace("", file(4, "after " + version));
+        (scene.ledger.now().exists()
+                        ? dice.oneOf(replace, () -> scene.put("k0", "a=" + version), scene::drop, scene::drop)
+                        : dice.oneOf(replace, () -> scene.restore(version - 1)))
+                .run();
+        scene.outside.sleep(dice.oneOf(0, 300, 300));
+    }
+
+    /** All at once. A node that calls the table absent has told of the first drop after its last answer, if not of a later one. */
+    private static void askNodes(Scene scene, Map<String, Long> floors, List<Machine> nodes) {
+        nodes.stream()
+                .map(node -> scene.outside.spawn(() -> {
+                    long floor = floors.getOrDefault(node.id, 0L);
+                    try {
+                        long version = versionFrom(scene, node, TABLE, 0);
+                        assertThat(version).as("the version from %s", node.id).isGreaterThanOrEqualTo(floor);
+                        floors.put(node.id, version);
+                    } catch (AlmanacException e) {
+                        assertThat(e.code()).isIn(ErrorCode.TABLE_NOT_FOUND, ErrorCode.UNAVAILABLE);
+                        if (e.code() == ErrorCode.TABLE_NOT_FOUND) {
+                            while (scene.ledger.at(floor).exists()) {
+                                floor++;
+                            }
+                            floors.put(node.id, floor);
+                        }
+                    }
+                    return true;
+                }))
+                .toList()
+                .forEach(scene.outside::await);
     }
 
     @Test
