@@ -195,7 +195,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Checking it
 
 - [A test for crosstalk](crosstalk.md)
-- [The seeded simulation](simulation.md)
+- [The seeded simulation](simulation.md), and [which fixed bugs it notices when they are put back](planted-bugs.md)
 - [Twins](twins.md)
 - [Bugs that the simulation and its tests found](bugs.md), and [an independent check before 0.3.0](checks-before-0-3-0.md)
 - [Independent testing of 0.3.0-preview, and of its fixes](testing-after-the-preview.md), and [what became of each lead](leads.md)

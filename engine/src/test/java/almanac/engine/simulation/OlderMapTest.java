@@ -24,6 +24,7 @@ import almanac.engine.storage.ObjectNames;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Tokens;
 import almanac.reference.KnownBug;
+import almanac.reference.Seeds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -189,17 +190,54 @@ class OlderMapTest {
             force(scene, copies.get(copied));
             awaitVisits(scene);
 
-            long kept = scene.cluster
-                    .pointers
-                    .get(LostVersions.FAMILY, TABLE.toString())
-                    .gaps()
-                    .getLast()
-                    .backedUp();
+            long kept = keptVersion(scene);
             assertThat(kept).isGreaterThanOrEqualTo(copied);
             assertThat(scene.rows()).isEqualTo(versions.get(kept));
             scene.passHours(30);
             assertThat(scene.rows()).isEqualTo(versions.get(kept));
         });
+    }
+
+    @Test
+    void soItDoesAfterAnyBurstsOfEdits() {
+        Seeds.fixed(0, 0)
+                .andFresh(1)
+                .play(seed -> Scene.largeForADay(scene -> {
+                    Dice dice = new Dice(seed);
+                    scene.replace("", file(20, "kept"));
+                    Runnable burst = () -> {
+                        for (long left = dice.between(10, 40); left > 0; left--) {
+                            String key = "k" + dice.below(60);
+                            dice.<Runnable>oneOf(() -> scene.put(key, "a=" + dice.below(100)), () -> scene.delete(key))
+                                    .run();
+                        }
+                        scene.outside.sleep(dice.below(4) * scene.cluster.settings.cleaningMillis());
+                    };
+                    burst.run();
+                    long copied = versionOf(scene);
+                    List<Change> older = mapAtRest(scene);
+                    IntStream.range(0, 2 + dice.below(2)).forEach(_ -> burst.run());
+
+                    force(scene, older);
+                    awaitVisits(scene);
+
+                    long kept = keptVersion(scene);
+                    assertThat(kept).isGreaterThanOrEqualTo(copied);
+                    assertThat(scene.rows())
+                            .containsExactlyInAnyOrderElementsOf(scene.ledger.at(kept).rows().entrySet().stream()
+                                    .map(row ->
+                                            row.getKey() + "," + row.getValue().get("a"))
+                                    .toList());
+                }));
+    }
+
+    private static long keptVersion(Scene scene) {
+        return scene.cluster
+                .pointers
+                .get(LostVersions.FAMILY, TABLE.toString())
+                .gaps()
+                .getLast()
+                .backedUp();
     }
 
     private static long versionOf(Scene scene) {
