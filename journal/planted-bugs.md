@@ -10,7 +10,7 @@ A model chose seven fixed bugs before it knew the results, and put each back alo
 | [java4-1](bugs/later-merge-ends-a-hold.md), a merge's lost cell | `FeedHistoriesTest`'s story of carried cells, in 4 seeds of 4 | | The same |
 | [test3-core-6](bugs/one-merge-settles-an-edit.md), a replace ends the edits that it repeats | `FeedHistoriesTest`'s overlapping uploads, in 1 seed of 12 | | The same |
 | [faults4-1](bugs/dropped-rows-return-with-the-name.md), a dropped table's rows return | No story | The readers check that a copy never goes back, but not that a node doesn't | `FloorsTest.noNodeGoesBack…`, in 3 seeds of 4 |
-| [rules4-5](bugs/rules4-5.md), a deletion expires although a file had its key | No story | No seed's expiry was faulted; the cause was not traced | `ExpiriesTest.inAnyHistory…`, in 3 of 4 |
+| [rules4-5](bugs/rules4-5.md), a deletion expires although a file had its key | No story | The model lets a deletion expire whenever the merged file lacks its key, and doesn't ask what was sent | `ExpiriesTest.inAnyHistory…`, in 3 of 4 |
 | [java4-9](bugs/restore-revives-lapsed-merges.md), a restore revives lapsed merges | No story | The model has the rule, but the dense stories of merges dropped no table | `FeedHistoriesTest.soDoMergesThatARestore…`, in 4 of 4 |
 | [oper4-6](bugs/forced-start-damages-a-busy-table.md), a forced start damages a table | Only its scripted test. Of the stories, only the six of `OlderMapTest` force a start, and only they were played | They make few edits after the disk's copy | `OlderMapTest.soItDoesAfterAnyBurstsOfEdits`, in 3 of 3 |
 | [hazard4-1](bugs/shared-read-buffer.md), the shared read buffer | Only `CrosstalkTest`, which was written for it | One short run of the checker passed: three faults, `--layout combined`, spoiled buffers and six crowded cores | The same |
