@@ -42,8 +42,11 @@ At the end each reads all 11,200 of its rows, and must have the last version of 
 | 50 GB | fc6ff7fa | Not reached | | | 923 | None: my limit of 340 s ended the run |
 | 50 GB | 7fb1158c | 16.63 | 92 | 177 | 1,092 | **Right**, in 24.9 million answers, with no failed lookup |
 | 50 GB | fc6ff7fa | 10.94 | 1,319 | 1,540 | 2 | None: killed, with no memory left on the machine. 210 uploads of the set-up got `unavailable`, and were sent again |
+| 40 GB | fc6ff7fa | 16.92 | 1,057 | 1,991 | 105 | **Right**, in 24.0 million answers, with no failed lookup |
+| 40 GB | c2468bed | 9.48 | 15 | 58 | 419 | **Right**, in 22.9 million answers, with no failed lookup |
 
 Every run that got as far missed guards, the generator's own lateness among them, so these times don't compare the builds. The benchmark's own answers were all right, and no node exited.
+In the three runs with a verdict, every follower answered its last 11,200 lookups from its own tables. I did not trace the second that lookups took in fc6ff7fa's run with 40 GB, where the generator's lateness was only 24 ms and 15 GB were free.
 
 **Why there was no verdict.** A client keeps a route to every table that its token may read, whether or not it uses that table, and these clients have the admin token.
 By a class histogram of 0.4.0's client against a mock, 100,000 routes take about 20 MB, and the parsed reply stayed reachable too. In the real runs the followers' old generation grew from 2 GB to about 28 after full collections, while the benchmark made its tables.
@@ -52,4 +55,5 @@ A process with one client bears that easily. A thousand on the cluster's machine
 
 The followers also waited for each of their 4,000 loads in turn. They now wait for all together, which takes 20 to 33 s.
 
-**The saved map.** The run of 7fb1158c left 24 files of a saved map in the store, and a piece has about 1 MB. I did not record when they were written, or how long that took.
+**The saved map.** Two runs with followers did have the cleaner save it. In c2468bed's, it was 20 pieces with 21.8 MB for about 101,000 tables, and the files' times lie within 0.06 s.
+That leaves out the builder's copying and cutting of the map. It came 35 s before the replace ended, and so before the timed windows: its cost to lookups and edits is unknown. 7fb1158c's run left 24 pieces. I did not find out what either cleaner had to delete.
