@@ -33,6 +33,9 @@ No tester tried the fixes of the sync and of reruns, of wrong clocks and outages
 Second readers found the changed tests and models as strict as before, with two exceptions. `MergeHours` lets another table's hours end a restored merge at level 6, and `SilentNodesTest` waits 15 s where it waited 45.
 The checker no longer excuses a refused undo after overlapping merges, which is right only from level 7.
 
+All 21 scripts of the hangs, crashes and stalls printed RIGHT on 4d36e897, once each. That includes reads-16, which [still shows](bugs/reads-16.md) on starved cores.
+[The main job](main-job-after-the-fixes.md) was timed in turn, and [seven bugs were put back](planted-bugs.md) to try the checks.
+
 ## A roll from 0.4.0, judged by both rules
 
 The checker of 0.4.0 rolled three nodes to 5068b5f5, back, forward and through `--finish`, without faults, on six crowded cores. **It reported 34 wrong answers,** since the fixes changed how replaces and undos meet merges, at either level.
@@ -78,6 +81,7 @@ All are read from the code, unless they say otherwise.
 | Merges | Seen: a merge that is open across the undo of an added column gets 200, and its cells of that column are stored nowhere. Seen: a recognised export overwrites a later merge, uncounted, once a file has agreed with that merge after its hours |
 | Expiry | Each restart of a committer can set the shared time back by up to 30 s. An edit expired 47 s late after four restarts, and the promise is 60 |
 | Clients | A connection whose token was suspended gets `unauthorized` for up to a minute after `token resume`. Seen: with the admin token `export --follow` outlives its tenant, and so would follow the next one of that name |
+| Clients' memory | Seen: with a token for all tenants, each Java client keeps about 20 MB of routes to 100,000 tables, outside `localBytes` |
 | Reruns | An approved review ends no earlier run's record, so a later upload of that run's bytes may report the old outcome |
 | Copies | If reading the shelf fails at a start, lost dormant copies wake only when they are asked for |
 | Commands | `safe_to_stop` counts a stuck copy for 5 s. `up` after an interrupted `join` starts its leftover entry. A drain ignores uploads that arrive after it began |
